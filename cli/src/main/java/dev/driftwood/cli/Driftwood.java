@@ -19,10 +19,13 @@ import dev.driftwood.cli.cluster.DownCommand;
 import dev.driftwood.cli.cluster.LabCommand;
 import dev.driftwood.cli.cluster.NodeCommand;
 import dev.driftwood.cli.cluster.UpCommand;
+import dev.driftwood.cli.load.LoadCommand;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.network.LinkRate;
+import dev.driftwood.lab.scale.Part;
+import dev.driftwood.lab.scale.Step;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UrlCommand.class,
             KeyCommand.class,
             LabCommand.class,
+            LoadCommand.class,
             BenchCommand.class,
             ChaosCommand.class,
             CommandLine.HelpCommand.class
@@ -79,6 +83,8 @@ public final class Driftwood {
                 .registerConverter(ByteSize.class, converter(ByteSize::parse))
                 .registerConverter(LinkRate.class, converter(LinkRate::parse))
                 .registerConverter(Cores.class, converter(Cores::parse))
+                .registerConverter(Part.class, converter(Part::parse))
+                .registerConverter(Step.class, converter(Step::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_WIDTH)

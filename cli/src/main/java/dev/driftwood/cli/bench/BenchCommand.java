@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             ParkedBenchCommand.class,
             OverloadBenchCommand.class,
             StoreCommand.class,
+            ScaleBenchCommand.class,
             PlotCommand.class
         })
 public final class BenchCommand {}

@@ -42,7 +42,7 @@ public record Recording(Path dir, long seed, Duration length, double perSecond, 
     public void against(ClusterFile cluster) {
         List<DriftwoodClient> nodes = cluster.clients();
         try (LineFile<Event> history = newHistory()) {
-            var clients = new Clients(history);
+            var clients = new Clients(history::add);
             for (int i = 0; i < nodes.size(); i++) {
                 ClusterFile.Node node = cluster.nodes().get(i);
                 clients.add(new Event.Node(node.name(), node.role(), node.rack()), nodes.get(i));

@@ -40,10 +40,12 @@ public record Send(
         return reply != null && reply.succeeded();
     }
 
-    /** Succeeded within a second, or within three times the native codec's CPU time if that is more. */
     public boolean onTime() {
-        return succeeded()
-                && (took.compareTo(ALWAYS_ON_TIME) <= 0
-                        || took.compareTo(call.nativeCpu().multipliedBy(ALLOWED_OVER_NATIVE)) <= 0);
+        return succeeded() && isOnTime(took, call.nativeCpu());
+    }
+
+    /** Within a second, or within three times the native codec's CPU time if that is more. */
+    public static boolean isOnTime(Duration took, Duration nativeCpu) {
+        return took.compareTo(ALWAYS_ON_TIME) <= 0 || took.compareTo(nativeCpu.multipliedBy(ALLOWED_OVER_NATIVE)) <= 0;
     }
 }

@@ -33,7 +33,7 @@ public record CorpusSpec(long seed, int objects, long medianBytes, double sigma)
         return new CorpusSpec(seed, MIN_OBJECTS, MIN_MEDIAN_BYTES, 0);
     }
 
-    long drawBytes(RandomGenerator random) {
+    public long drawBytes(RandomGenerator random) {
         long bytes = Math.round(medianBytes * Math.exp(sigma * random.nextGaussian()));
         return Math.clamp(bytes, medianBytes / 3, medianBytes * 10);
     }

@@ -9,13 +9,14 @@ import dev.driftwood.lab.chaos.workload.Clients.Target;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The look at everything once the faults are over. It only records: a question that gets no answer is left so. */
-final class Audit {
+public final class Audit {
     /** For each stage. A question that is first asked after this is asked just once. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -24,16 +25,21 @@ final class Audit {
     private static final int AT_ONCE = 32;
 
     private final Clients clients;
-    private final Shipped shipped;
+    private final Inspection inspection;
     private volatile Deadline deadline = Deadline.after(PATIENCE);
 
-    Audit(Clients clients, Shipped shipped) {
+    /** Says what is wrong with an object's bytes, if anything. */
+    public interface Inspection {
+        Optional<String> of(String key, byte[] bytes);
+    }
+
+    public Audit(Clients clients, Inspection inspection) {
         this.clients = clients;
-        this.shipped = shipped;
+        this.inspection = inspection;
     }
 
     /** Invocations come first, so that no write is still under way when the objects are read. */
-    Span of(Collection<String> ids, Collection<String> keys, List<String> prefixes) {
+    public Span of(Collection<String> ids, Collection<String> keys, List<String> prefixes) {
         long start = Span.now();
         forEach(ids, id -> insist(() -> clients.find(anyNode(), id), Audit::isFinal));
         forEach(keys, this::read);
@@ -53,7 +59,7 @@ final class Audit {
                                     node.withTimeout(REPLY_WAIT),
                                     key,
                                     Keys.isLog(key),
-                                    bytes -> shipped.inspect(key, bytes))
+                                    bytes -> inspection.of(key, bytes))
                             .reply(),
                     Audit::isFinal);
         }

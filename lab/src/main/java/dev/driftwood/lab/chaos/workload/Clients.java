@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
-import dev.driftwood.lab.chaos.history.LineFile;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,24 +31,24 @@ public final class Clients {
     private static final Pattern LISTED = Pattern.compile("<Key>([^<]*)</Key>.*?<Size>(\\d+)</Size>");
     private static final Pattern ERROR_CODE = Pattern.compile("(?s).*<Code>(.*)</Code>.*<Message>(.*)</Message>.*");
 
-    private final LineFile<Event> history;
+    private final Consumer<Event> history;
     private final List<Target> targets = new CopyOnWriteArrayList<>();
 
-    record Target(String name, DriftwoodClient http) {
-        Target withTimeout(Duration timeout) {
+    public record Target(String name, DriftwoodClient http) {
+        public Target withTimeout(Duration timeout) {
             return new Target(name, http.withTimeout(timeout));
         }
     }
 
     /** What a read of an object found, and the ETag with which to write over just that. */
-    record Fetched(Reply reply, Optional<String> etag) {}
+    public record Fetched(Reply reply, Optional<String> etag) {}
 
-    public Clients(LineFile<Event> history) {
+    public Clients(Consumer<Event> history) {
         this.history = history;
     }
 
     public void add(Event.Node node, DriftwoodClient http) {
-        history.add(node);
+        history.accept(node);
         targets.add(new Target(node.name(), http));
     }
 
@@ -57,7 +57,7 @@ public final class Clients {
         targets.removeIf(target -> target.name().equals(name));
     }
 
-    List<Target> all() {
+    public List<Target> all() {
         return List.copyOf(targets);
     }
 
@@ -76,7 +76,7 @@ public final class Clients {
         return call(node, new Request.Delete(key), () -> saved(node.http().delete(key)));
     }
 
-    Fetched get(Target node, String key) {
+    public Fetched get(Target node, String key) {
         return get(node, key, false, _ -> Optional.empty());
     }
 
@@ -135,7 +135,7 @@ public final class Clients {
         });
     }
 
-    Reply invoke(Target node, Order order, boolean async) {
+    public Reply invoke(Target node, Order order, boolean async) {
         var request = new Request.Invoke(order.id(), order.function(), order.script(), async, order.result());
         return call(
                 node,
@@ -165,7 +165,7 @@ public final class Clients {
     }
 
     private Reply record(Span span, Target node, Request request, Reply reply) {
-        history.add(new Event.Call(span, node.name(), request, reply));
+        history.accept(new Event.Call(span, node.name(), request, reply));
         return reply;
     }
 

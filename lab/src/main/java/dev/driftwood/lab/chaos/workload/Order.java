@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param arguments as JSON, so that every send has the same bytes
  * @param result what it must print, if that is known beforehand
  */
-record Order(
+public record Order(
         String id,
         String function,
         String arguments,

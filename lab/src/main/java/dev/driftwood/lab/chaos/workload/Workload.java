@@ -152,7 +152,7 @@ public final class Workload {
         for (int generation = 0; generation <= keys.generation(); generation++) {
             prefixes.add(keys.ofGeneration(generation).prefix());
         }
-        return new Audit(clients, shipped).of(ids, keys.used(), prefixes);
+        return new Audit(clients, shipped::inspect).of(ids, keys.used(), prefixes);
     }
 
     private void begin(Runnable client) {

@@ -1,0 +1,2 @@
+/** Load for a running cluster of any size, from one machine or several. */
+package dev.driftwood.cli.load;

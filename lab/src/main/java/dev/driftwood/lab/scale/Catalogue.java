@@ -1,0 +1,37 @@
+package dev.driftwood.lab.scale;
+
+import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.Retrying;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/** The objects that a load reads, in order of popularity, and what it does with them. Every part has the same. */
+public interface Catalogue {
+    String BUCKET = "load";
+
+    int size();
+
+    String name(int rank);
+
+    byte[] bytes(int rank);
+
+    Errand errand(String id, int rank, RandomGenerator random);
+
+    /** Uploads this part's share of the objects. */
+    default void stock(List<DriftwoodClient> nodes, Part part, int atOnce) {
+        Duration patience = Duration.ofMinutes(3);
+        Retrying.untilOk(patience, () -> anyOf(nodes).createBucket(BUCKET));
+        Parallel.map(part.shareOf(size()), atOnce, rank -> {
+            byte[] bytes = bytes(rank);
+            return Retrying.untilOk(patience, () -> anyOf(nodes).put(name(rank), bytes))
+                    .status();
+        });
+    }
+
+    private static DriftwoodClient anyOf(List<DriftwoodClient> nodes) {
+        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    }
+}

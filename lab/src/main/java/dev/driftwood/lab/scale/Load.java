@@ -1,0 +1,190 @@
+package dev.driftwood.lab.scale;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.lab.Json;
+import dev.driftwood.lab.chaos.history.Digest;
+import dev.driftwood.lab.chaos.history.Event;
+import dev.driftwood.lab.chaos.history.History;
+import dev.driftwood.lab.chaos.history.LineFile;
+import dev.driftwood.lab.chaos.history.Reply;
+import dev.driftwood.lab.chaos.history.Reply.Standing;
+import dev.driftwood.lab.chaos.workload.Audit;
+import dev.driftwood.lab.chaos.workload.Clients;
+import dev.driftwood.lab.client.ClusterFile;
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.Send;
+import dev.driftwood.lab.media.Zipf;
+import dev.driftwood.lab.scale.Customers.Output;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** One part of an open-loop load: arrivals go on however slowly the cluster answers. It runs once. */
+public final class Load {
+    /** Each holds a socket. An errand that is due beyond this is not sent, and counts against the cluster. */
+    private static final int MAX_IN_FLIGHT = 10_000;
+
+    private static final Duration SETTLING = Duration.ofMinutes(2);
+
+    /** @param start the same for every part */
+    public record Plan(Catalogue catalogue, Traffic traffic, Instant start, Part part) {}
+
+    private final ClusterFile cluster;
+    private final Plan plan;
+    private final Consumer<String> progress;
+    private final Zipf popularity;
+    private final SplittableRandom random = new SplittableRandom();
+    private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+    private final Clients unrecorded;
+    private final Balancer balancer;
+    private final Customers customers;
+    private final Queue<Output> toReadBack = new ConcurrentLinkedQueue<>();
+    private final List<Errand> toAudit = new ArrayList<>();
+    private long sent;
+
+    public Load(ClusterFile cluster, Plan plan, Consumer<String> progress) {
+        this.cluster = cluster;
+        this.plan = plan;
+        this.progress = progress;
+        this.popularity = new Zipf(plan.catalogue().size(), plan.traffic().zipfExponent());
+        this.unrecorded = clients(_ -> {});
+        this.balancer = new Balancer(unrecorded.all());
+        this.customers = new Customers(balancer);
+    }
+
+    /** Leaves its results in the folder, and its history if it records one. */
+    public Results run(Path dir) {
+        Folders.create(dir);
+        if (plan.traffic().recorded() == 0) {
+            return run(dir, unrecorded);
+        }
+        try (var history = new LineFile<Event>(dir.resolve(History.EVENTS_FILE))) {
+            Clients recorded = clients(history::add);
+            Results results = run(dir, recorded);
+            audit(recorded, history);
+            return results;
+        }
+    }
+
+    private Results run(Path dir, Clients recorded) {
+        List<Score> scores = plan.traffic().steps().stream().map(Score::of).toList();
+        try (balancer) {
+            progress.accept(Score.HEADING);
+            long from = System.nanoTime()
+                    + Duration.between(Instant.now(), plan.start()).toNanos();
+            try (var steps = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Score score : scores) {
+                    ExecutorService errands = offer(score, from, recorded);
+                    from += Duration.ofSeconds(score.step().seconds()).toNanos();
+                    steps.execute(() -> {
+                        errands.close();
+                        progress.accept(score.row());
+                    });
+                }
+            }
+            customers.readBack(List.copyOf(toReadBack), unrecorded);
+        }
+        var results = new Results(
+                1, plan.start().getEpochSecond(), scores, toReadBack.size(), customers.wrong(), customers.examples());
+        Json.write(dir.resolve(Results.FILE), results);
+        return results;
+    }
+
+    /** Returns when the step's last errand has begun. */
+    private ExecutorService offer(Score score, long fromNanos, Clients recorded) {
+        ExecutorService errands = Executors.newVirtualThreadPerTaskExecutor();
+        double meanGapNanos = 1e9 * plan.part().count() / score.step().perSecond();
+        double length = 1e9 * score.step().seconds();
+        for (double at = random.nextExponential() * meanGapNanos;
+                at < length;
+                at += random.nextExponential() * meanGapNanos) {
+            String id = plan.start().getEpochSecond() + "-" + plan.part().index() + "-" + sent++;
+            Errand errand = plan.catalogue().errand(id, popularity.draw(random), random);
+            boolean isRecorded = random.nextDouble() < plan.traffic().recorded();
+            var due = new Deadline(fromNanos + (long) at);
+            while (!due.hasPassed()) {
+                LockSupport.parkNanos(due.remainingNanos());
+            }
+            if (!inFlight.tryAcquire()) {
+                score.count("not sent");
+                continue;
+            }
+            if (isRecorded) {
+                toAudit.add(errand);
+            }
+            errands.execute(() -> {
+                try {
+                    Optional<Output> output = send(errand, isRecorded ? recorded : unrecorded, due, score);
+                    output.filter(_ -> isRecorded).ifPresent(saved -> customers.readBack(saved, recorded));
+                } finally {
+                    inFlight.release();
+                }
+            });
+        }
+        return errands;
+    }
+
+    private Optional<Output> send(Errand errand, Clients clients, Deadline due, Score score) {
+        score.lags().add(System.nanoTime() - due.nanoTime());
+        Reply reply = customers.send(errand, clients);
+        long took = System.nanoTime() - due.nanoTime();
+        if (!(reply instanceof Standing outcome)) {
+            score.count("unanswered");
+            return Optional.empty();
+        }
+        if (!outcome.succeeded()) {
+            score.count((outcome.state() + " " + outcome.error().replaceFirst("(?s):.*", "")).strip());
+            return Optional.empty();
+        }
+        score.count(Send.isOnTime(Duration.ofNanos(took), errand.nativeCpu()) ? Score.ON_TIME : Score.LATE);
+        score.waits().add(took);
+        Optional<Output> output =
+                outcome.writes().stream().findFirst().map(write -> new Output(write, errand.content()));
+        output.filter(_ -> ThreadLocalRandom.current().nextDouble()
+                        < plan.traffic().readBack())
+                .ifPresent(toReadBack::add);
+        return output;
+    }
+
+    /** Whoever makes faults ends them with the load, and the audit waits for the last node to return. */
+    private void audit(Clients recorded, LineFile<Event> history) {
+        Deadline patience = Deadline.after(SETTLING);
+        for (DriftwoodClient node : cluster.clients()) {
+            patience.await(node::isReady);
+        }
+        Map<String, Digest> contents = new HashMap<>();
+        toAudit.forEach(errand -> contents.put(errand.output(), errand.content()));
+        var audit = new Audit(
+                recorded,
+                (key, bytes) -> Optional.of(Digest.of(bytes))
+                        .filter(found -> !found.equals(contents.get(key)))
+                        .map(found -> found + " instead of " + contents.get(key)));
+        List<String> ids = toAudit.stream().map(errand -> errand.order().id()).toList();
+        history.add(new Event.Audited(audit.of(ids, contents.keySet(), List.of())));
+    }
+
+    private Clients clients(Consumer<Event> history) {
+        var clients = new Clients(history);
+        for (ClusterFile.Node node : cluster.nodes()) {
+            clients.add(
+                    new Event.Node(node.name(), node.role(), node.rack()),
+                    new DriftwoodClient(node.url(), cluster.token()));
+        }
+        return clients;
+    }
+}

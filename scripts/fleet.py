@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""Runs one machine's share of a large trial cluster from an unpacked release: see docs/capacity.md.
+
+Give every machine the same arguments but for --machine. They then agree on names, ports and crashes without talking.
+Nodes speak plain text, so use a network that you trust.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+FIRST_PORT = 7400
+SEEDS = 3
+ABSENCE_SECONDS = 30
+
+
+@dataclass
+class Node:
+    name: str
+    machine: int
+    slot: int
+    host: str
+    rack: str
+
+    @property
+    def http(self):
+        return f"{self.host}:{FIRST_PORT + 2 * self.slot}"
+
+    @property
+    def peer(self):
+        return f"{self.host}:{FIRST_PORT + 2 * self.slot + 1}"
+
+    def is_ready(self):
+        try:
+            with urllib.request.urlopen(f"http://{self.http}/v1/health", timeout=2):
+                return True
+        except OSError:
+            return False
+
+
+class Fleet:
+    def __init__(self, options):
+        self.options = options
+        self.nodes = [
+            Node(f"s{machine * options.each + slot}", machine, slot, host, f"r{machine % options.racks}")
+            for machine, host in enumerate(options.hosts.split(","))
+            for slot in range(options.each)
+        ]
+        self.here = [node for node in self.nodes if node.machine == options.machine]
+
+    def secret(self, purpose):
+        return hashlib.sha256(purpose.encode() + self.options.secret_file.read_bytes()).hexdigest()
+
+    def describe(self):
+        """Print the cluster.json that `driftwood load` takes."""
+        nodes = [{"name": n.name, "role": "storage", "rack": n.rack, "url": f"http://{n.http}"} for n in self.nodes]
+        print(json.dumps({"token": self.secret("token"), "nodes": nodes}))
+
+    def start(self):
+        """Start this machine's nodes, and print when all of them served, in seconds since 1970."""
+        for node in self.here:
+            self.launch(node)
+        for node in self.here:
+            self.await_ready(node)
+        print(f"{time.time():.1f}")
+
+    def kill(self):
+        """End this machine's nodes with SIGKILL."""
+        for node in self.here:
+            self.end(node)
+
+    def churn(self):
+        """Crash 2% of all nodes each minute, from --start for --seconds, and print this machine's faults.jsonl."""
+        victims = random.Random(self.options.start).sample(self.nodes, len(self.nodes))
+        interval = 60 / (0.02 * len(self.nodes))
+        for turn, victim in enumerate(victims):
+            if turn * interval < self.options.seconds and victim in self.here:
+                delay = self.options.start + turn * interval - time.time()
+                threading.Timer(delay, self.crash, [victim]).start()
+
+    def watch(self):
+        """Print what each node here, and the whole machine, has used: every 5 s for --seconds, as CSV."""
+        tick_ms = 1000 // os.sysconf("SC_CLK_TCK")
+        end = time.time() + self.options.seconds
+        print("second,name,cpu_ms,threads,resident_mib,descriptors")
+        while time.time() < end:
+            time.sleep(5 - time.time() % 5)
+            now = round(time.time())
+            user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
+            print(f"{now},m{self.options.machine},{(user + nice + system + irq + soft_irq) * tick_ms},,,")
+            for node in self.here:
+                try:
+                    process = Path("/proc", str(self.pid(node)))
+                    stat = (process / "stat").read_text().rsplit(")")[-1].split()
+                    cpu_ms = (int(stat[11]) + int(stat[12])) * tick_ms
+                    resident = int(stat[21]) * os.sysconf("SC_PAGESIZE") >> 20
+                    print(f"{now},{node.name},{cpu_ms},{stat[17]},{resident},{len(os.listdir(process / 'fd'))}")
+                except OSError:
+                    pass
+            print(end="", flush=True)
+
+    def crash(self, node):
+        began = time.time()
+        self.end(node)
+        time.sleep(ABSENCE_SECONDS)
+        self.launch(node)
+        self.await_ready(node)
+        print(json.dumps({"start": began, "end": time.time(), "kind": "kill", "nodes": [node.name]}), flush=True)
+
+    def launch(self, node):
+        settings = {
+            "name": node.name,
+            "rack": node.rack,
+            "data_dir": node.name,
+            "peer.address": node.peer,
+            "http.listen": node.http,
+            "tls.plaintext": "peers,clients",
+            "cluster.seeds": ",".join(seed.peer for seed in self.nodes[:: self.options.each][:SEEDS]),
+            "cluster.founding_nodes": len(self.nodes),
+            "cluster.secret": self.secret("cluster"),
+            "auth.token": self.secret("token"),
+            "auth.access_key": "admin",
+            "auth.secret_key": self.secret("key"),
+        } | dict(setting.split("=", 1) for setting in self.options.set)
+        config = self.options.dir / f"{node.name}.properties"
+        config.touch(mode=0o600)
+        config.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
+        cores = sorted(os.sched_getaffinity(0))
+        share = max(1, len(cores) // self.options.each)
+        pinned = [cores[(node.slot * share + i) % len(cores)] for i in range(share)]
+        command = ["taskset", "-c", ",".join(map(str, cores if self.options.unpinned else pinned))]
+        command += [self.options.release / "bin/driftwood", "node", "--config", config]
+        with open(self.options.dir / f"{node.name}.log", "a") as log:
+            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+        (self.options.dir / f"{node.name}.pid").write_text(str(child.pid))
+
+    def await_ready(self, node):
+        while not node.is_ready():
+            if not self.is_running(node):
+                raise SystemExit(f"{node.name} has ended; see its log in {self.options.dir}")
+            time.sleep(0.5)
+
+    def pid(self, node):
+        return int((self.options.dir / f"{node.name}.pid").read_text())
+
+    def is_running(self, node):
+        try:
+            return f"{node.name}.properties".encode() in Path(f"/proc/{self.pid(node)}/cmdline").read_bytes()
+        except OSError:
+            return False
+
+    def end(self, node):
+        if self.is_running(node):
+            os.kill(self.pid(node), signal.SIGKILL)
+
+
+def main():
+    actions = {action.__name__: action for action in (Fleet.describe, Fleet.start, Fleet.kill, Fleet.churn, Fleet.watch)}
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="\n".join(f"{name:9} {action.__doc__}" for name, action in actions.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("action", choices=actions)
+    parser.add_argument("--hosts", required=True, help="every machine that runs nodes, with commas between")
+    parser.add_argument("--secret-file", type=Path, required=True, help="random bytes, the same on every machine")
+    parser.add_argument("--machine", type=int, help="this one's place among the hosts, from 0")
+    parser.add_argument("--each", type=int, default=1, help="nodes on each machine, which share its cores evenly")
+    parser.add_argument("--unpinned", action="store_true", help="let each node use any core")
+    parser.add_argument("--racks", type=int, default=6)
+    parser.add_argument("--release", type=Path, default=Path("/opt/driftwood"))
+    parser.add_argument("--dir", type=Path, default=Path("."), help="for the nodes' data and logs")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting for every node")
+    parser.add_argument("--start", type=int, default=0, metavar="SECOND", help="since 1970")
+    parser.add_argument("--seconds", type=int, default=60)
+    options = parser.parse_args()
+    actions[options.action](Fleet(options))
+
+
+main()
