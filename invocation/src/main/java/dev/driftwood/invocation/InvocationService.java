@@ -8,6 +8,7 @@ import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.Functions;
@@ -17,6 +18,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.host.Admission;
+import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
 import dev.driftwood.invocation.host.Lag;
@@ -84,16 +86,17 @@ public final class InvocationService implements AutoCloseable {
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
         var homes = new Homes(cluster.groups());
         var closing = new Closing(homes, cluster.store());
+        var claims = new Claims(transport);
         var endings = new Endings(transport);
         var shipping = new Shipping(transport, cluster.liveness(), memory, quotes, habits, metrics);
         var store = new StoreEffects(cluster.store(), memory);
         var reuse = new Reuse(settings.reuse(), reuseBytes, transport, store, metrics);
         placement = new ChosenPolicy(settings.placement(), quotes, demand);
-        var handler = new EffectHandler(placement, shipping, workers, store, homes, closing, reuse);
+        var handler = new EffectHandler(placement, shipping, workers, store, new Steps(homes, claims, closing), reuse);
 
         modules = new Modules(cluster.store(), settings.engine(), settings.cores());
         functions = new Functions(cluster.store(), modules);
-        reports = new Reports(transport, cluster.maps());
+        reports = new Reports(transport, cluster.maps(), claims);
         admission = new Admission(workers, lag, demand, habits, lodgings::hasRoom, System::nanoTime);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
@@ -104,7 +107,8 @@ public final class InvocationService implements AutoCloseable {
                 reuse,
                 reports,
                 endings::announce);
-        invocations = new Invocations(transport.self(), cluster.maps(), functions, homes, host, endings, memory);
+        invocations =
+                new Invocations(transport.self(), cluster.maps(), functions, homes, host, claims, endings, memory);
         localHomes = new LocalHomes(
                 cluster.groups(),
                 transport,

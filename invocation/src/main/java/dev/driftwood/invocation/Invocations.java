@@ -11,9 +11,12 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.host.Admission;
+import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
+import dev.driftwood.invocation.host.Reports;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -25,7 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
-/** The way in for clients: admits an invocation, has its home accept it, starts it here, and waits for its end. */
+/** The way in for clients: admits an invocation, starts it here, has its home accept it, and waits for its end. */
 public final class Invocations {
     /** What a waiting client costs, beyond its arguments. */
     private static final int WAITER_BYTES = 8 * 1024;
@@ -35,22 +38,35 @@ public final class Invocations {
 
     private static final Duration ASK_INTERVAL = Duration.ofSeconds(1);
 
+    /** An early attempt claims its acceptance once its first report is due. Twice as long means that it is lost. */
+    private static final Duration CLAIM_PATIENCE = Reports.INTERVAL.multipliedBy(2);
+
     private final NodeId self;
     private final MapCache maps;
     private final Functions functions;
     private final Homes homes;
     private final Host host;
+    private final Claims claims;
     private final Endings endings;
     private final Budget memory;
+    private final HeadStarts headStarts = new HeadStarts();
     private final SecureRandom seeds = new SecureRandom();
 
     Invocations(
-            NodeId self, MapCache maps, Functions functions, Homes homes, Host host, Endings endings, Budget memory) {
+            NodeId self,
+            MapCache maps,
+            Functions functions,
+            Homes homes,
+            Host host,
+            Claims claims,
+            Endings endings,
+            Budget memory) {
         this.self = self;
         this.maps = maps;
         this.functions = functions;
         this.homes = homes;
         this.host = host;
+        this.claims = claims;
         this.endings = endings;
         this.memory = memory;
     }
@@ -92,22 +108,47 @@ public final class Invocations {
         if (admission.isEmpty()) {
             return overloaded();
         }
-        ShardId home = homeOf(request.getId());
-        try (Endings.Waiter waiter = endings.expect(request)) {
-            Verdict verdict;
-            try (var _ = admission.get()) {
-                verdict = homes.accept(home, request);
-                if (verdict.getGranted() && !verdict.getEntry().hasEnding()) {
-                    host.start(home, verdict);
-                }
+        var send = new Send(homes, homeOf(request.getId()), request);
+        try (Endings.Waiter waiter = endings.expect(request);
+                var _ = claims.expect(send)) {
+            if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
+                startThenAccept(send, admission.get());
+            } else {
+                acceptThenStart(send, admission.get());
             }
+            Verdict verdict = send.verdict();
             var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {
                 return new InvocationReply.Refused(
                         Reason.CONFLICT, "this id already names a request with another function or other arguments");
             }
-            return new InvocationReply.Accepted(
-                    InvocationRecord.of(await(home, verdict, waiter, Deadline.after(wait))));
+            Entry entry = await(send.home(), verdict, waiter, Deadline.after(wait));
+            if (verdict.getGranted()) {
+                headStarts.sawNew();
+            } else {
+                headStarts.sawRepeat(Duration.ofNanos(entry.getEnding().getCpuMicros() * 1000));
+            }
+            return new InvocationReply.Accepted(InvocationRecord.of(entry));
+        }
+    }
+
+    private void acceptThenStart(Send send, Admission.Ticket admission) throws HomeUnreachable {
+        try (admission) {
+            send.acceptFirst().ifPresent(granted -> host.start(send.home(), granted));
+        }
+    }
+
+    private void startThenAccept(Send send, Admission.Ticket admission) throws HomeUnreachable {
+        try (admission) {
+            host.startEarly(send.request());
+        }
+        if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(8))))) {
+            return;
+        }
+        if (host.hasRoom()) {
+            send.acceptForAnotherAttempt().ifPresent(granted -> host.start(send.home(), granted));
+        } else {
+            var _ = send.acceptFirst();
         }
     }
 

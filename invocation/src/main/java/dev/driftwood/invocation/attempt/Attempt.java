@@ -13,6 +13,8 @@ import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One try at an invocation, while it is on this node. It belongs to the thread that handles its effects. */
@@ -24,14 +26,14 @@ public final class Attempt {
 
     private static final int MAX_SHARED_LOOK_UPS = 32;
 
-    private final InvocationNumber number;
     private final Request request;
     private final Journey journey;
+    private volatile @Nullable InvocationNumber number;
     private History history;
     private Prefix.@Nullable Builder leading;
     private boolean reused;
 
-    private Attempt(InvocationNumber number, Request request, History history, Journey journey) {
+    private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
         this.request = request;
         this.history = history;
@@ -47,9 +49,18 @@ public final class Attempt {
                 Journey.begin(here, granted.getEntry().getRequest().getCode().getHash()));
     }
 
+    /** For a send that is not accepted yet. */
+    public static Attempt beginEarly(Request request, Journey.Stop here) {
+        return new Attempt(
+                null,
+                request,
+                History.replaying(List.of(), 0),
+                Journey.begin(here, request.getCode().getHash()));
+    }
+
     public static Attempt unpack(Luggage luggage, int continuationBytes, Journey.Stop here) {
         var attempt = new Attempt(
-                InvocationNumber.of(luggage.getNumber()),
+                luggage.hasNumber() ? InvocationNumber.of(luggage.getNumber()) : null,
                 luggage.getRequest(),
                 new History(luggage.getHistory()),
                 Journey.arrive(here, luggage, continuationBytes));
@@ -60,10 +71,12 @@ public final class Attempt {
 
     public Luggage pack() {
         Luggage.Builder luggage = journey.pack()
-                .setNumber(number.toWire())
                 .setRequest(request.toBuilder().clearArguments())
                 .setHistory(history.pack())
                 .setReused(reused);
+        if (isAccepted()) {
+            luggage.setNumber(number().toWire());
+        }
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
     }
 
@@ -94,8 +107,17 @@ public final class Attempt {
         }
     }
 
+    /** Whether it knows its number. Any thread may ask, and any may tell it. */
+    public boolean isAccepted() {
+        return number != null;
+    }
+
+    public void acceptedAs(InvocationNumber number) {
+        this.number = number;
+    }
+
     public InvocationNumber number() {
-        return number;
+        return Objects.requireNonNull(number, "an attempt has no number before it is accepted");
     }
 
     public String id() {
@@ -129,6 +151,7 @@ public final class Attempt {
         Ending.Builder ending = Ending.newBuilder()
                 .setLog(tail(outcome.stderr(), MAX_LOG_CHARS))
                 .addAllTrace(journey.trace())
+                .setCpuMicros(journey.cpuNanos() / 1000)
                 .setReused(reused);
         switch (outcome) {
             case Outcome.Succeeded(var stdout, var _) -> ending.setResult(stdout);

@@ -6,14 +6,11 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.placement.Place;
 import dev.driftwood.invocation.placement.Placement;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
-import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import java.util.Optional;
@@ -28,22 +25,16 @@ import org.slf4j.LoggerFactory;
  * another. All that it must never do is write before home has granted the intent.
  */
 public record EffectHandler(
-        Placement placement,
-        Courier courier,
-        Workers workers,
-        StoreEffects store,
-        Homes homes,
-        Closing closing,
-        Followers followers) {
+        Placement placement, Courier courier, Workers workers, StoreEffects store, Steps steps, Followers followers) {
     private static final Logger LOG = LoggerFactory.getLogger(EffectHandler.class);
 
-    /** Returns the invocation's entry if it ended here, and nothing if the attempt moved on or was lost. */
+    /** Returns the invocation's entry if it ended here, and its gateway should be told. */
     public Optional<Entry> run(Attempt attempt, Step first) {
         try {
             try {
                 return handle(attempt, first);
             } catch (Doomed doomed) {
-                return closing.giveUp(attempt.number(), doomed.fault());
+                return steps.giveUp(attempt, doomed.fault());
             }
         } catch (Superseded | HomeUnreachable | StoreException e) {
             LOG.info("An attempt stopped: {}", e.getMessage());
@@ -120,24 +111,19 @@ public record EffectHandler(
             return badName.get();
         }
         History history = attempt.history();
-        WriteId id = attempt.number().write(history.step());
         Intent intent = history.intent(mutation.key());
         if (!history.isReplaying()) {
-            Verdict verdict = homes.intend(attempt.number(), history.step(), intent);
-            if (!verdict.getGranted()) {
-                throw new Superseded("its home has taken another step, or has given up");
-            }
-            history.learnMark(verdict.getMark());
+            steps.intend(attempt, intent);
         }
+        WriteId id = attempt.number().write(history.step());
         history.advance(intent);
         return history.answer(() -> store.write(mutation, id, history.mark()));
     }
 
-    private Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, HomeUnreachable {
-        History history = attempt.history();
-        if (history.isReplaying()) {
+    private Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, Superseded, HomeUnreachable {
+        if (attempt.history().isReplaying()) {
             throw Doomed.endedEarly(outcome);
         }
-        return homes.finish(attempt.number(), history.step(), history.previousWriteVersion(), attempt.ending(outcome));
+        return steps.finish(attempt, attempt.ending(outcome));
     }
 }

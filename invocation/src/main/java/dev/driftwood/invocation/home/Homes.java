@@ -10,6 +10,7 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -40,8 +41,9 @@ public final class Homes {
     }
 
     /** Granted if this very send was accepted. The verdict holds the id's entry either way. */
-    public Verdict accept(ShardId home, Request request) throws HomeUnreachable {
-        return commit(home, Command.newBuilder().setAccept(request));
+    public Verdict accept(ShardId home, Request request, FirstStep first) throws HomeUnreachable {
+        var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
+        return commit(home, Command.newBuilder().setAccept(accept));
     }
 
     /** Granted if this intent is step {@code step} of the invocation's history. The verdict holds home's mark. */
@@ -76,7 +78,8 @@ public final class Homes {
         return entryOf(commit(number.home(), Command.newBuilder().setFail(fail)));
     }
 
-    Verdict retry(InvocationNumber number, int attempt) throws HomeUnreachable {
+    /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
+    public Verdict retry(InvocationNumber number, int attempt) throws HomeUnreachable {
         var retry = Command.Retry.newBuilder().setSequence(number.sequence()).setAttempt(attempt);
         return commit(number.home(), Command.newBuilder().setRetry(retry));
     }

@@ -4,6 +4,7 @@ import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -17,6 +18,8 @@ import java.util.Optional;
  *   accept --> intent 0 --> intent 1 --> ... --> finish      (an attempt)
  *          \___________\____________\___________ close --> fail   (giving up)
  * </pre>
+ *
+ * The first step may share its command with the acceptance. It is judged as if it had come right after it.
  *
  * <h2>Why each write applies once, and the outcome tells the truth</h2>
  *
@@ -68,13 +71,35 @@ final class Ledger {
     }
 
     /** Granted to the one send that made the entry. Every other send of the id is shown the entry. */
-    private Verdict accept(Request request) {
+    private Verdict accept(Command.Accept accept) {
+        Request request = accept.getRequest();
         Entry entry = entries.named(request.getId())
                 .orElseGet(() -> entries.add(Entry.newBuilder()
                         .setRequest(request)
                         .setRequestDigest(Digests.ofRequest(request.getCode().getFunction(), request.getArguments()))
                         .setAttempts(1)));
-        return verdict(entry.getRequest().getSeed() == request.getSeed(), entry);
+        return entry.getRequest().getSeed() == request.getSeed()
+                ? takeFirstStep(entry, accept.getFirst())
+                : verdict(false, entry);
+    }
+
+    private Verdict takeFirstStep(Entry entry, FirstStep first) {
+        Verdict step = switch (first.getKindCase()) {
+            case INTENT ->
+                intend(Command.Intend.newBuilder()
+                        .setSequence(entry.getSequence())
+                        .setIntent(first.getIntent())
+                        .build());
+            case ENDING ->
+                finish(Command.Finish.newBuilder()
+                        .setSequence(entry.getSequence())
+                        .setEnding(first.getEnding())
+                        .build());
+            case KIND_NOT_SET -> DENIED;
+        };
+        return verdict(true, step.hasEntry() ? step.getEntry() : entry).toBuilder()
+                .setTookStep(step.getGranted())
+                .build();
     }
 
     private Verdict intend(Command.Intend intend) {

@@ -86,13 +86,20 @@ public final class Host implements Recovery.Runner {
 
     @Override
     public void start(ShardId home, Verdict granted) {
-        Attempt attempt = Attempt.begin(home, granted, here);
+        run(Attempt.begin(home, granted, here), granted.getEntry().getAttempts() == 1);
+    }
+
+    /** Starts the first attempt of a send that is not accepted yet. */
+    public void startEarly(Request request) {
+        run(Attempt.beginEarly(request, here), true);
+    }
+
+    private void run(Attempt attempt, boolean isFirst) {
         Request request = attempt.request();
         var inputs =
                 new Inputs(request.getArguments(), request.getSeed(), Instant.ofEpochMilli(request.getTimeMillis()));
         var limits = Functions.limitsOf(request.getCode());
         Visit visit = visit(attempt);
-        boolean isFirst = granted.getEntry().getAttempts() == 1;
         welcome(visit, function -> {
             Optional<Step> shared = isFirst ? reuse.skipAhead(attempt, function, visit.lodger()) : Optional.empty();
             if (shared.isPresent()) {

@@ -7,8 +7,11 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.Gateways;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Numbers;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,22 +22,25 @@ import java.util.stream.Collectors;
 
 /**
  * Tells homes which attempts are alive on this node. All of a home's replicas hear it, so that a new leader knows at
- * once. Most invocations end before their first report is due, and cost nothing.
+ * once. Most invocations end before their first report is due, and cost nothing. One that started early has to claim its
+ * acceptance first.
  */
 public final class Reports {
     static final Rpc<Numbers, Numbers> ALIVE =
             Rpc.of("attempt.alive", Lane.CONTROL, Numbers.parser(), Numbers.parser());
 
-    private static final Duration INTERVAL = Recovery.QUIET.dividedBy(4);
+    public static final Duration INTERVAL = Recovery.QUIET.dividedBy(4);
 
     private final Transport transport;
     private final MapCache maps;
+    private final Gateways gateways;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
 
-    public Reports(Transport transport, MapCache maps) {
+    public Reports(Transport transport, MapCache maps, Gateways gateways) {
         this.transport = transport;
         this.maps = maps;
+        this.gateways = gateways;
     }
 
     /** An attempt that hops quickly could be missed by every round, so it is looked at when it arrives, too. */
@@ -69,9 +75,27 @@ public final class Reports {
     }
 
     private void noteIfDue(Visit visit) {
-        if (visit.attempt().journey().claimReport(INTERVAL)) {
-            due.add(visit.attempt().number());
+        Attempt attempt = visit.attempt();
+        if (!attempt.journey().takeReport(INTERVAL)) {
+            return;
         }
+        if (attempt.isAccepted()) {
+            due.add(attempt.number());
+        } else {
+            Thread.startVirtualThread(() -> claim(visit));
+        }
+    }
+
+    private void claim(Visit visit) {
+        gateways.claim(visit.attempt().request(), FirstStep.getDefaultInstance())
+                .ifPresent(acceptance -> {
+                    if (acceptance.hasNumber()) {
+                        visit.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
+                        due.add(visit.attempt().number());
+                    } else {
+                        visit.cancel();
+                    }
+                });
     }
 
     private void send(NodeId holder, Numbers report) {
@@ -86,6 +110,9 @@ public final class Reports {
     }
 
     private void cancel(Set<InvocationNumber> over) {
-        visits.stream().filter(visit -> over.contains(visit.attempt().number())).forEach(Visit::cancel);
+        visits.stream()
+                .filter(visit -> visit.attempt().isAccepted()
+                        && over.contains(visit.attempt().number()))
+                .forEach(Visit::cancel);
     }
 }

@@ -190,7 +190,7 @@ public final class Journey {
     }
 
     /** True once in each {@code interval}, wherever the attempt is. Any thread may ask. */
-    public boolean claimReport(Duration interval) {
+    public boolean takeReport(Duration interval) {
         long now = elapsedMicros();
         if (now - reportedAtMicros < interval.toNanos() / 1000) {
             return false;

@@ -63,8 +63,9 @@ class LedgerTest {
     }
 
     private Verdict accept(String id, long seed) {
-        return apply(
-                Command.newBuilder().setAccept(Request.newBuilder().setId(id).setSeed(seed)));
+        return apply(Command.newBuilder()
+                .setAccept(Command.Accept.newBuilder()
+                        .setRequest(Request.newBuilder().setId(id).setSeed(seed))));
     }
 
     private Verdict intend(long sequence) {

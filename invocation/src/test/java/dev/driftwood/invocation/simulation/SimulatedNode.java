@@ -10,14 +10,19 @@ import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.placement.Place;
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
@@ -25,10 +30,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** One life of a node: the real effect handler and recovery, on simulated time, with placement left to chance. */
 final class SimulatedNode implements Recovery.Runner {
+    private static final Duration NAP = Duration.ofMillis(100);
+    private static final int MAX_NAPS = 70;
+
     final Timeline.Life life = new Timeline.Life();
 
     private final Journey.Stop here = new Journey.Stop("node", new Habits());
@@ -37,6 +46,7 @@ final class SimulatedNode implements Recovery.Runner {
     private final EffectHandler handler;
     private final Recovery.Surroundings surroundings;
     private final Map<ShardId, Recovery> recoveries = new HashMap<>();
+    private final Map<Long, Send> sends = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
 
     SimulatedNode(Simulation world) {
@@ -44,7 +54,13 @@ final class SimulatedNode implements Recovery.Runner {
         homes = new Homes(world.homes);
         var closing = new Closing(homes, world.store);
         var store = new StoreEffects(world.store, new Budget("reads", 1 << 20));
-        handler = new EffectHandler(this::choose, this::ship, this::compute, store, homes, closing, (_, _, _) -> {});
+        handler = new EffectHandler(
+                this::choose,
+                this::ship,
+                this::compute,
+                store,
+                new Steps(homes, this::claim, closing),
+                (_, _, _) -> {});
         surroundings = new Recovery.Surroundings(
                 homes, closing, this, _ -> {}, task -> world.time.spawn(life, task), world.time::now);
     }
@@ -53,13 +69,22 @@ final class SimulatedNode implements Recovery.Runner {
         return !life.killed && life.pausedUntil <= world.time.now();
     }
 
+    /** Half of all sends start before they are accepted, and their gateway's patience is left to chance. */
     void send(Request request) {
+        var send = new Send(homes, Network.shardOf(request.getId()), request);
+        sends.put(request.getSeed(), send);
         world.time.spawn(life, () -> {
-            ShardId home = Network.shardOf(request.getId());
             try {
-                Verdict verdict = homes.accept(home, request);
-                if (verdict.getGranted()) {
-                    start(home, verdict);
+                if (world.random.nextBoolean()) {
+                    send.acceptFirst().ifPresent(granted -> start(send.home(), granted));
+                } else {
+                    begin(Attempt.beginEarly(request, here));
+                    world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
+                    send.acceptForAnotherAttempt().ifPresent(granted -> start(send.home(), granted));
+                    awaitHome(send);
+                    if (!send.isAwaitingHome()) {
+                        var _ = send.verdict();
+                    }
                 }
             } catch (HomeUnreachable e) {
                 if (!e.mayApply()) {
@@ -67,6 +92,27 @@ final class SimulatedNode implements Recovery.Runner {
                 }
             }
         });
+    }
+
+    private Optional<Acceptance> claim(Request request, FirstStep first) {
+        world.time.sleep(world.network.latency());
+        for (SimulatedNode gateway : world.nodes) {
+            Send send = gateway.sends.get(request.getSeed());
+            if (send != null && gateway.isAwake() && !world.network.loses()) {
+                awaitHome(send);
+                return send.isAwaitingHome()
+                        ? Optional.empty()
+                        : Optional.of(send.claim(first)).filter(_ -> !world.network.loses());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A simulated thread may wait only by sleeping. */
+    private void awaitHome(Send send) {
+        for (int naps = 0; naps < MAX_NAPS && send.isAwaitingHome(); naps++) {
+            world.time.sleep(NAP);
+        }
     }
 
     void review(Replica replica) {
@@ -79,8 +125,17 @@ final class SimulatedNode implements Recovery.Runner {
 
     void reportTo(SimulatedNode holder) {
         for (Attempt attempt : attempts) {
-            var _ = holder.recovery(attempt.number().home())
-                    .heardFrom(attempt.number().sequence());
+            if (attempt.isAccepted()) {
+                var _ = holder.recovery(attempt.number().home())
+                        .heardFrom(attempt.number().sequence());
+            } else if (holder == this) {
+                world.time.spawn(
+                        life,
+                        () -> claim(attempt.request(), FirstStep.getDefaultInstance())
+                                .filter(Acceptance::hasNumber)
+                                .ifPresent(
+                                        acceptance -> attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()))));
+            }
         }
     }
 
@@ -96,7 +151,10 @@ final class SimulatedNode implements Recovery.Runner {
 
     @Override
     public void start(ShardId home, Verdict granted) {
-        Attempt attempt = Attempt.begin(home, granted, here);
+        begin(Attempt.begin(home, granted, here));
+    }
+
+    private void begin(Attempt attempt) {
         long seed = attempt.request().getSeed();
         run(
                 attempt,

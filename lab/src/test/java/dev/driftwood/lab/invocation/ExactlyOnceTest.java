@@ -3,6 +3,7 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.concurrent.FutureTask;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -55,6 +56,26 @@ class ExactlyOnceTest {
         assertThat(ended.state()).isEqualTo("succeeded");
         assertThat(ended.writes()).extracting(InvocationReply.Write::key).containsExactly("test/" + id);
         assertThat(cluster.text("test/" + id)).isEqualTo("once\n");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BEFORE_THE_FIRST_STEP", "BETWEEN_INTENT_AND_WRITE"})
+    void aClientThatWaitsIsAnsweredThoughTheAttemptThatStartedEarlyDies(Step step) throws Exception {
+        String id = "early-" + step.name();
+        String source = "test/source-" + id;
+        cluster.putSource(source, "old");
+        var reply = new FutureTask<>(
+                () -> cluster.invoke(node("c0"), id, "relay", Map.of("source", source, "prefix", "test/" + id)));
+        try (var tripwire = new Tripwire(cluster.nodes(), step)) {
+            Thread.startVirtualThread(reply);
+            LabNode stopped = tripwire.awaitStop();
+            assertThat(stopped).as("it has travelled").isNotEqualTo(node("c0"));
+            tripwire.disarm();
+            stopped.kill();
+        }
+
+        assertThat(reply.get().state()).isEqualTo("succeeded");
+        assertThat(cluster.text("test/" + id + "-old")).isEqualTo("once\n");
     }
 
     @Test

@@ -35,6 +35,7 @@ final class Tripwire implements AutoCloseable {
     /** Each is the entry of the method that comes next. */
     enum Step {
         AFTER_ACCEPTANCE("host.Host", "start"),
+        BEFORE_THE_FIRST_STEP("attempt.Steps", "intend"),
         BEFORE_THE_INTENT("home.Homes", "intend"),
         BETWEEN_INTENT_AND_WRITE("attempt.StoreEffects", "write"),
         BETWEEN_WRITE_AND_RESUME("attempt.StoreEffects", "answerTo"),

@@ -1,0 +1,55 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.invocation.home.Closing;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Verdict;
+import java.util.Optional;
+
+/** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
+public record Steps(Homes homes, Gateways gateways, Closing closing) {
+    /** Returns once the intent is the next step of the invocation's history. */
+    void intend(Attempt attempt, Intent intent) throws Superseded, HomeUnreachable {
+        if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setIntent(intent))) {
+            return;
+        }
+        Verdict verdict = homes.intend(attempt.number(), attempt.history().step(), intent);
+        if (!verdict.getGranted()) {
+            throw new Superseded("its home has taken another step, or has given up");
+        }
+        attempt.history().learnMark(verdict.getMark());
+    }
+
+    /** Returns the ended entry, if its gateway has yet to hear of it. */
+    Optional<Entry> finish(Attempt attempt, Ending ending) throws Superseded, HomeUnreachable {
+        if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setEnding(ending))) {
+            return Optional.empty();
+        }
+        History history = attempt.history();
+        return homes.finish(attempt.number(), history.step(), history.previousWriteVersion(), ending);
+    }
+
+    Optional<Entry> giveUp(Attempt attempt, Fault fault) throws Superseded, HomeUnreachable {
+        if (!attempt.isAccepted()) {
+            claim(attempt, FirstStep.newBuilder());
+        }
+        return closing.giveUp(attempt.number(), fault);
+    }
+
+    /** Returns whether the step was granted with the acceptance. */
+    private boolean claim(Attempt attempt, FirstStep.Builder first) throws Superseded {
+        Acceptance acceptance = gateways.claim(attempt.request(), first.build())
+                .filter(Acceptance::hasNumber)
+                .orElseThrow(() -> new Superseded("its gateway did not have this send accepted"));
+        attempt.acceptedAs(InvocationNumber.of(acceptance.getNumber()));
+        attempt.history().learnMark(acceptance.getMark());
+        return acceptance.getTookStep();
+    }
+}

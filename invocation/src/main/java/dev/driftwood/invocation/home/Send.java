@@ -1,0 +1,132 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Verdict;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
+ *
+ * <p>Its function may start first. The acceptance then waits until the attempt <em>claims</em> it, so that it can share
+ * a log entry with the first intent or with the outcome.
+ *
+ * <p><b>Why that is safe.</b> An attempt without a number can only read. It gets one only here, and only if home granted
+ * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
+ * after that. So a send that was refused, or that joined another, can never be accepted later.
+ */
+public final class Send {
+    private final Homes homes;
+    private final ShardId home;
+    private final Request request;
+    private final AtomicBoolean isProposed = new AtomicBoolean();
+    private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+
+    public Send(Homes homes, ShardId home, Request request) {
+        this.homes = homes;
+        this.home = home;
+        this.request = request;
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    public ShardId home() {
+        return home;
+    }
+
+    /** Has it accepted for an attempt that started early, unless that has been tried already. */
+    public Acceptance claim(FirstStep first) {
+        boolean carriedStep = propose(first);
+        try {
+            Verdict answer = verdict();
+            if (answer.getGranted()) {
+                return Acceptance.newBuilder()
+                        .setNumber(numberIn(answer).toWire())
+                        .setTookStep(carriedStep && answer.getTookStep())
+                        .setMark(answer.getMark())
+                        .build();
+            }
+        } catch (HomeUnreachable _) {
+            // The client is told. If the send was accepted after all, its home will start it again.
+        }
+        return Acceptance.getDefaultInstance();
+    }
+
+    /** Has it accepted before any attempt. Returns the verdict to start one from, if that is for this node to do. */
+    public Optional<Verdict> acceptFirst() throws HomeUnreachable {
+        return propose(FirstStep.getDefaultInstance())
+                ? Optional.of(verdict()).filter(Send::isRunnable)
+                : Optional.empty();
+    }
+
+    /** Has it accepted although its attempt has not claimed it, and counts a second attempt in place of that one. */
+    public Optional<Verdict> acceptForAnotherAttempt() throws HomeUnreachable {
+        Optional<Verdict> accepted = acceptFirst();
+        try {
+            return accepted.isEmpty()
+                    ? accepted
+                    : Optional.of(homes.retry(numberIn(accepted.get()), 2)).filter(Send::isRunnable);
+        } catch (HomeUnreachable _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Waits for an attempt's claim to be answered, and returns whether it was. */
+    public boolean awaitClaim(Deadline deadline) {
+        try {
+            verdict.get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException | TimeoutException _) {
+            // The verdict tells of a failure.
+        }
+        return verdict.isDone();
+    }
+
+    public boolean isAwaitingHome() {
+        return isProposed.get() && !verdict.isDone();
+    }
+
+    /** Waits for home's answer. Call it only once acceptance has been claimed or asked for. */
+    public Verdict verdict() throws HomeUnreachable {
+        try {
+            return verdict.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof HomeUnreachable unreachable) {
+                throw unreachable;
+            }
+            throw e;
+        }
+    }
+
+    private boolean propose(FirstStep first) {
+        if (isProposed.getAndSet(true)) {
+            return false;
+        }
+        try {
+            verdict.complete(homes.accept(home, request, first));
+        } catch (HomeUnreachable | RuntimeException e) {
+            verdict.completeExceptionally(e);
+        }
+        return true;
+    }
+
+    private InvocationNumber numberIn(Verdict granted) {
+        return new InvocationNumber(home, granted.getEntry().getSequence());
+    }
+
+    private static boolean isRunnable(Verdict verdict) {
+        return verdict.getGranted() && !verdict.getEntry().hasEnding();
+    }
+}
