@@ -3,7 +3,6 @@ package dev.driftwood.lab.invocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.concurrent.FutureTask;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
