@@ -31,6 +31,12 @@ sealed interface Move {
     record Shrink(Set<NodeId> voters) implements Move {}
 
     static Optional<Move> next(Roster roster, Group plan, Predicate<NodeId> isSuspect) {
+        // A file must reach every listener unless it reaches a spare voter, so the dead of both kinds would stop
+        // uploads.
+        if (roster.listeners().stream().anyMatch(isSuspect)
+                && roster.voters().stream().anyMatch(isSuspect)) {
+            return Optional.of(new SetListeners(Set.of()));
+        }
         // A map that has not heard of the last change may be from before it was even wanted.
         if (!roster.voters().equals(Set.copyOf(plan.voters())) || plan.wanted().isEmpty()) {
             return Optional.empty();

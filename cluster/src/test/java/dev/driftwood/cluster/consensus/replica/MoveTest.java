@@ -33,6 +33,13 @@ class MoveTest {
     }
 
     @Test
+    void aDeadListenerIsDroppedWhileAVoterIsDeadTooAndAskedBackOnceItAnswers() {
+        assertThat(next("abc", "d", "abc", "abd", "cd")).contains(new Move.SetListeners(Set.of()));
+        assertThat(next("abc", "", "abc", "abd", "cd")).isEmpty();
+        assertThat(next("abc", "", "abc", "abd", "c")).contains(new Move.SetListeners(nodes("d")));
+    }
+
+    @Test
     void theDeadLeaveFirst() {
         assertThat(next("abc", "d", "abc", "ade", "b")).contains(new Move.Promote(node('d'), nodes("abcd")));
         assertThat(next("abcd", "", "abcd", "ade", "b")).contains(new Move.Shrink(nodes("acd")));
