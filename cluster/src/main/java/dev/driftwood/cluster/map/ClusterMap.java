@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The cluster at one epoch: its members, its shards, and where each group's replicas are. Immutable.
@@ -119,6 +120,17 @@ public final class ClusterMap {
     /** The group's voters as last reported, lost ones included. */
     public List<NodeId> holders(GroupId id) {
         return group(id).map(Group::voters).orElse(List.of());
+    }
+
+    /** This epoch as it is seen by a node that knows of losses which the map's group does not. Never pass it on. */
+    public ClusterMap assumingLost(Set<NodeId> nodes) {
+        if (nodes.isEmpty()) {
+            return this;
+        }
+        List<Member> seen = members.stream()
+                .map(member -> member.withLost(member.lost() || nodes.contains(member.id())))
+                .toList();
+        return new ClusterMap(cluster, epoch, seen, shards, groups);
     }
 
     /** The next epoch, with these members and groups added or put in place of their namesakes. */

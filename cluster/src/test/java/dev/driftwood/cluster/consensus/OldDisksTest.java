@@ -100,6 +100,72 @@ class OldDisksTest {
     }
 
     @Test
+    void anEmptyDiskDoesNotAnswerForTheWitnessThatItReplaced() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            cluster.settle();
+            Node node = cluster.node(0);
+            Node emptied = cluster.node(1);
+            Node informed = cluster.node(2);
+            Node absent = cluster.node(3);
+            node.append("first");
+            cluster.runUntil(() -> absent.hasWitnessed(node));
+            absent.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            node.append("second");
+            cluster.close();
+            FileTree.delete(node.folder);
+            copy(copy, node.folder);
+            FileTree.delete(emptied.folder);
+
+            emptied.start();
+            absent.start();
+            node.start();
+
+            await("the old copy stays silent while the only witness that knows better is away")
+                    .during(Duration.ofSeconds(3))
+                    .until(() -> node.replica().isEmpty());
+            informed.start();
+            cluster.runUntil(node::hasRetired);
+        }
+    }
+
+    @Test
+    void aCopyWhoseWitnessesAreReplacedIsNotJudgedByItsOwnOldMap() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node node = cluster.node(0);
+            Node emptied = cluster.node(1);
+            Node absent = cluster.node(2);
+            node.append("first");
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            absent.stop();
+            node.start().append("second");
+            Node successor = cluster.startAnother();
+            cluster.publish();
+            cluster.runUntil(() -> successor.hasWitnessed(node));
+            cluster.close();
+            FileTree.delete(node.folder);
+            copy(copy, node.folder);
+            FileTree.delete(emptied.folder);
+
+            emptied.start();
+            absent.start();
+            cluster.publish();
+            node.start();
+
+            await("the old copy stays silent until its map is as new as its witnesses'")
+                    .during(Duration.ofSeconds(3))
+                    .until(() -> node.replica().isEmpty());
+            successor.start();
+            cluster.publish();
+            cluster.runUntil(node::hasRetired);
+        }
+    }
+
+    @Test
     void aRottenLogOrDatabaseRetiresItsMemberAndATornTailDoesNot() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

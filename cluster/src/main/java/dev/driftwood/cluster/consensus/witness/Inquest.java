@@ -5,6 +5,7 @@ import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.consensus.wire.Witness;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.Address;
@@ -17,8 +18,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 
-/** The question that every restart must answer: is this disk behind what others remember of it? */
+/**
+ * The question that every restart must answer: is this disk behind what others remember of it?
+ *
+ * <p>Anybody's memory can show that it is. Only a witness's own can show that it is not, so an answer counts for the
+ * member that gave it, and not for the address that was called. A namesake's shows that the witness has lost its disk,
+ * which excuses it just as the map's word would. If so many are excused that their successors must be asked, the map
+ * that names those must be as new as the answerers', since the disk's own is as old as the disk.
+ */
 final class Inquest {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     /** How long peers and spare witnesses are given once there are enough answers. They may know more. */
@@ -36,6 +46,7 @@ final class Inquest {
     private final Transport transport;
     private final long counter;
     private final Map<Integer, Progress> found = new HashMap<>();
+    private final Set<NodeId> replaced = new HashSet<>();
 
     /** The counter and replicas as they were found on the disk. */
     Inquest(Transport transport, long counter, List<Progress> replicas) {
@@ -45,7 +56,9 @@ final class Inquest {
     }
 
     /** @param waiting since this process began to listen */
-    Verdict hold(List<Panel> panels, ClusterMap map, Duration waiting) {
+    Verdict hold(Function<ClusterMap, List<Panel>> panelsToAsk, ClusterMap cached, Duration waiting) {
+        ClusterMap map = cached.assumingLost(replaced);
+        List<Panel> panels = panelsToAsk.apply(map);
         List<Witness> witnesses = panels.stream()
                 .flatMap(panel -> panel.witnesses().stream())
                 .distinct()
@@ -64,7 +77,7 @@ final class Inquest {
                 asked,
                 node -> transport.call(
                         Address.parse(Panel.addressOf(node, map)), WitnessBook.RECALL, request, deadline));
-        poll.await(answers -> suffice(answers, panels, map), deadline);
+        poll.await(answers -> suffice(answers.values(), panels, map), deadline);
         Map<Witness, Recollection> answers = poll.await(_ -> false, deadline.atMost(STRAGGLERS_WAIT));
 
         for (var answer : answers.entrySet()) {
@@ -73,18 +86,40 @@ final class Inquest {
                 return new Old("its disk is an old copy. " + answer.getKey().getNode() + " remembers " + loss.get());
             }
         }
-        if (suffice(answers, panels, map)) {
+        if (suffice(answers.values(), panels, map)) {
             return new Cleared(longestLogs(answers.values()));
         }
+        answers.forEach(this::noteIfReplaced);
         return new Undecided(witnesses.stream()
-                .filter(witness -> !answers.containsKey(witness))
+                .filter(witness -> !hasAnswered(witness, answers.values()))
                 .map(Witness::getNode)
                 .toList());
     }
 
-    private static boolean suffice(Map<Witness, Recollection> answers, List<Panel> panels, ClusterMap map) {
-        return panels.stream().allMatch(panel -> panel.wasAsked(answers.keySet(), map))
-                || answers.values().stream().anyMatch(Recollection::getKeptVigil);
+    private boolean suffice(Collection<Recollection> answers, List<Panel> panels, ClusterMap map) {
+        if (answers.stream().anyMatch(Recollection::getKeptVigil)) {
+            return true;
+        }
+        boolean knowsSuccessors = answers.stream().allMatch(answer -> answer.getEpoch() <= map.epoch());
+        List<Witness> answered = panels.stream()
+                .flatMap(panel -> panel.witnesses().stream())
+                .filter(witness -> hasAnswered(witness, answers))
+                .toList();
+        return panels.stream().allMatch(panel -> panel.wasAsked(answered, map))
+                && (knowsSuccessors || !panels.getFirst().isDepleted(map))
+                && (replaced.isEmpty() || !answered.isEmpty());
+    }
+
+    private static boolean hasAnswered(Witness witness, Collection<Recollection> answers) {
+        return answers.stream().anyMatch(answer -> answer.getNode().equals(witness.getNode()));
+    }
+
+    private void noteIfReplaced(Witness called, Recollection answer) {
+        NodeId expected = NodeId.parse(called.getNode());
+        NodeId answerer = NodeId.parse(answer.getNode());
+        if (answerer.name().equals(expected.name()) && !answerer.equals(expected)) {
+            replaced.add(expected);
+        }
     }
 
     private Optional<String> lossShownBy(Recollection recollection) {

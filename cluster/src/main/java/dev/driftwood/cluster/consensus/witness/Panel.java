@@ -40,7 +40,7 @@ record Panel(List<Witness> witnesses, long epoch) {
                 .build();
     }
 
-    /** Where the witness listens now. Whoever is there answers for it, if only to say that it knows nothing. */
+    /** Where the witness listens now, unless another member has taken its place. */
     static String addressOf(Witness witness, ClusterMap map) {
         return map.member(NodeId.parse(witness.getNode()))
                 .map(member -> member.address().toString())

@@ -152,6 +152,9 @@ final class Testifying {
             identity.retire("it went back in time. " + witness.getNode() + " remembers counter " + reply.getCounter());
             throw new CallFailed.Refused("the witness knows better");
         }
+        if (!reply.getWitness().equals(witness.getNode())) {
+            throw new CallFailed.Refused("another member has taken the witness's address");
+        }
         confirmed.merge(witness, testimony.getCounter(), Math::max);
         recruiting.answered(witness);
         return reply;

@@ -83,7 +83,10 @@ final class WitnessBook implements AutoCloseable {
         NodeId subject = NodeId.parse(testimony.getSubject());
         long counter = pageOf(subject).keep(testimony);
         vigils.testified(subject, testimony.getCounter(), request.getAnswered());
-        return Witnessed.newBuilder().setCounter(counter).build();
+        return Witnessed.newBuilder()
+                .setCounter(counter)
+                .setWitness(transport.self().toString())
+                .build();
     }
 
     private Recollection recall(RecallRequest request, Caller caller) throws IOException {
@@ -93,6 +96,8 @@ final class WitnessBook implements AutoCloseable {
         return seen.toBuilder()
                 .setCounter(Math.max(seen.getCounter(), witnessed.getCounter()))
                 .setKeptVigil(keptVigil)
+                .setNode(transport.self().toString())
+                .setEpoch(maps.current().epoch())
                 .addAllPromised(witnessed.getReplicasList())
                 .addAllOwn(ownReplicas.get().stream()
                         .filter(replica -> request.getGroupsList().contains(replica.getGroup()))

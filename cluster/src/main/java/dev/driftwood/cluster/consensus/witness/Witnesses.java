@@ -181,7 +181,7 @@ public final class Witnesses implements AutoCloseable {
                 continue;
             }
             Duration waiting = Duration.ofNanos(System.nanoTime() - listeningSince);
-            switch (inquest.hold(testifying.panelsToAsk(map), map, waiting)) {
+            switch (inquest.hold(testifying::panelsToAsk, map, waiting)) {
                 case Inquest.Cleared(var logs) -> {
                     peersLogs = logs;
                     deferringUntil = Deadline.after(DEFERENCE);
