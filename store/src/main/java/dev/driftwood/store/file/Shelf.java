@@ -195,20 +195,27 @@ public final class Shelf {
         return detached;
     }
 
+    /** The folder itself stays, since a member that has just retired may still be adding to it and deleting from it. */
     private static Path emptied(Path folder) throws IOException {
-        deleteTree(folder);
-        return Files.createDirectory(folder);
+        deleteChildren(Files.createDirectories(folder));
+        return folder;
     }
 
     static void deleteTree(Path path) throws IOException {
         if (Files.isDirectory(path)) {
-            try (var children = Files.newDirectoryStream(path)) {
-                for (Path child : children) {
-                    deleteTree(child);
-                }
-            }
+            deleteChildren(path);
         }
         Files.deleteIfExists(path);
+    }
+
+    private static void deleteChildren(Path folder) throws IOException {
+        try (var children = Files.newDirectoryStream(folder)) {
+            for (Path child : children) {
+                deleteTree(child);
+            }
+        } catch (NoSuchFileException _) {
+            // Somebody else has deleted it.
+        }
     }
 
     public Path folderOf(ShardId shard) {

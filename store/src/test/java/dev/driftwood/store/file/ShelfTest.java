@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,28 @@ class ShelfTest {
                 assertThat(into.flip().position(3)).isEqualTo(ByteBuffer.wrap(content, from, to - from));
             }
         }
+    }
+
+    /** A member that retires is closed without waiting for its uploads, and its successor opens the same folder. */
+    @Test
+    void aShelfOpensWhileTheOneBeforeItIsStillInUse() throws Exception {
+        var opening = new FutureTask<>(() -> {
+            for (int i = 0; i < 200; i++) {
+                new Shelf(folder, 0).draft().close();
+            }
+            return null;
+        });
+        Thread.ofPlatform().start(opening);
+
+        while (!opening.isDone()) {
+            try {
+                shelf.draft().close();
+            } catch (IOException _) {
+                // Its own uploads may fail.
+            }
+        }
+
+        opening.get();
     }
 
     @Test
