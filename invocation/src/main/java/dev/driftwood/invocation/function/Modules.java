@@ -15,6 +15,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.StoreException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Prepared modules: saved once in the store under their hash, and loaded by each node when it first needs them. */
 public final class Modules implements AutoCloseable {
@@ -121,15 +123,19 @@ public final class Modules implements AutoCloseable {
     }
 
     private static <T> CompletableFuture<T> run(ExecutorService threads, Callable<T> task) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return task.call();
-                    } catch (Exception e) {
-                        throw new CompletionException(e);
-                    }
-                },
-                threads);
+        try {
+            return CompletableFuture.supplyAsync(() -> call(task), threads);
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(closed);
+        }
+    }
+
+    private static <T> T call(Callable<T> task) {
+        try {
+            return task.call();
+        } catch (Exception e) {
+            throw new CompletionException(e);
+        }
     }
 
     private static <T> T await(CompletableFuture<T> result) throws InvalidModuleException {
@@ -138,6 +144,9 @@ public final class Modules implements AutoCloseable {
         } catch (CompletionException e) {
             if (e.getCause() instanceof InvalidModuleException invalid) {
                 throw invalid;
+            }
+            if (e.getCause() instanceof RejectedExecutionException) {
+                throw new StoreException.Unavailable("this node is closing", null);
             }
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
