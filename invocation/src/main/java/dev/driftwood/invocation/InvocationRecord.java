@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes the writes that were applied; empty while it is pending
  * @param trace the hops of the attempt that ended it
  * @param reused whether it took over an identical invocation's work up to its first write
+ * @param cpuMicros what the function's own code used in the attempt that ended it
  */
 public record InvocationRecord(
         String id,
@@ -27,7 +28,8 @@ public record InvocationRecord(
         @Nullable Failure failure,
         List<Hop> trace,
         int attempts,
-        boolean reused) {
+        boolean reused,
+        long cpuMicros) {
 
     public enum State {
         PENDING,
@@ -67,7 +69,8 @@ public record InvocationRecord(
                 ending.hasFault() ? new Failure(fault.getCode(), fault.getMessage(), fault.getOfFunction()) : null,
                 ending.getTraceList().stream().map(InvocationRecord::hop).toList(),
                 entry.getAttempts(),
-                ending.getReused());
+                ending.getReused(),
+                ending.getCpuMicros());
     }
 
     private static Hop hop(TracedHop hop) {

@@ -3,10 +3,15 @@ package dev.driftwood.cli.bench;
 import dev.driftwood.cli.client.Connection;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.scenario.MediaScenario;
+import dev.driftwood.lab.bench.scenario.MediaScenario.Row;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,10 +31,21 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  ./driftwood bench media --unshaped --json media.json",
+            "  ./driftwood bench media --short --rows quiet,kill --capacity 90",
             "  ./driftwood bench media --short --storage 4 --compute 0 --unshaped --uncapped",
             "  DRIFTWOOD_TOKEN=... ./driftwood bench media --url http://a:7400,http://b:7400 --cluster-cores 16"
         })
 public final class MediaBenchCommand implements Runnable {
+    @Option(
+            names = "--rows",
+            paramLabel = "ROW",
+            split = ",",
+            description = "Of ${COMPLETION-CANDIDATES}. Default: all, or with --url those that need no lab.")
+    List<Row> rows = new ArrayList<>();
+
+    @Mixin
+    CapacityOption capacity;
+
     @Mixin
     BenchOptions options;
 
@@ -41,13 +57,15 @@ public final class MediaBenchCommand implements Runnable {
 
     @Override
     public void run() {
+        Set<Row> usual = urls.isEmpty() ? EnumSet.allOf(Row.class) : EnumSet.of(Row.GUEST, Row.QUIET, Row.GOODPUT);
+        Set<Row> chosen = rows.isEmpty() ? usual : EnumSet.copyOf(rows);
+        Function<Rig, MediaReport> scenario = rig -> MediaScenario.run(rig, chosen, capacity.known());
         if (urls.isEmpty()) {
-            options.publish(Rig.onLab(options.plan(), options.cluster(), MediaScenario::run));
+            options.publish(Rig.onLab(options.plan(), options.cluster(), scenario));
         } else if (clusterCores < 1 || options.describesALab()) {
             throw new LabException("--url needs --cluster-cores N, and takes none of the flags that describe a lab");
         } else {
-            options.publish(
-                    Rig.onCluster(options.plan(), Connection.clientsAt(urls), clusterCores, MediaScenario::run));
+            options.publish(Rig.onCluster(options.plan(), Connection.clientsAt(urls), clusterCores, scenario));
         }
     }
 }

@@ -19,7 +19,8 @@ record InvocationBody(
         @Nullable Long functionVersion,
         @Nullable String log,
         int attempts,
-        boolean reused) {
+        boolean reused,
+        long cpuMicros) {
 
     enum State {
         SUCCEEDED,
@@ -48,10 +49,11 @@ record InvocationBody(
                 record.functionVersion(),
                 record.log(),
                 record.attempts(),
-                record.reused());
+                record.reused(),
+                record.cpuMicros());
     }
 
     static InvocationBody withoutRecord(@Nullable String id, State state, Problem error) {
-        return new InvocationBody(id, state, null, List.of(), error, List.of(), null, null, null, 0, false);
+        return new InvocationBody(id, state, null, List.of(), error, List.of(), null, null, null, 0, false, 0);
     }
 }

@@ -447,7 +447,7 @@ components:
     Invocation:
       type: object
       additionalProperties: false
-      required: [id, state, result, writes, error, trace, function, function_version, log, attempts, reused]
+      required: [id, state, result, writes, error, trace, function, function_version, log, attempts, reused, cpu_micros]
       properties:
         id: {type: [string, "null"], description: Null only for a send that was refused before its key was read}
         state: {enum: [succeeded, failed, pending, refused, unknown]}
@@ -468,6 +468,7 @@ components:
         function_version: {type: [integer, "null"]}
         log: {type: [string, "null"], description: What the function printed to its standard error}
         attempts: {type: integer}
+        cpu_micros: {type: integer, description: The CPU time of the function's own code in the attempt that ended it}
         reused: {type: boolean, description: It took over an identical invocation's work up to its first write}
 
     Hop:

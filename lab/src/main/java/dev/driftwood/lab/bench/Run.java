@@ -36,8 +36,13 @@ public record Run(
         return correctPerSecond * all.nativeCpuMs() / 1000;
     }
 
+    /** For each success, by the kernel's counters. */
+    public double cpuMs() {
+        return usage == null ? Double.NaN : (double) usage.allCpuMs() / all.succeeded();
+    }
+
     String summary() {
-        return "%s, %s: %.1f/s correct, %.1f%% on time, wait p50 %.0f p99 %.0f ms; %d refused, %d failed, %d unsettled, %d wrong"
+        return "%s, %s: %.1f/s correct, %.1f%% on time, wait p50 %.0f p99 %.0f ms, CPU %.1f ms (guest %.1f); %d refused, %d failed, %d unsettled, %d wrong"
                 .formatted(
                         phase,
                         offeredPerSecond == null ? "closed loop" : "%.1f/s".formatted(offeredPerSecond),
@@ -45,6 +50,8 @@ public record Run(
                         100.0 * all.onTime() / Math.max(1, all.sent()),
                         all.waitMs().p50(),
                         all.waitMs().p99(),
+                        cpuMs(),
+                        all.guestCpuMs(),
                         all.refused(),
                         all.failed(),
                         all.unsettled(),

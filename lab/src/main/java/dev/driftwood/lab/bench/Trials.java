@@ -164,7 +164,8 @@ public final class Trials {
             @Nullable Double rate,
             Duration length,
             Function<LoadGenerator, List<Send>> load) {
-        var generator = new LoadGenerator(traffic.nodes(), traffic.mix(), new SplittableRandom(seed));
+        var generator =
+                new LoadGenerator(traffic.nodes(), traffic.balancing(), traffic.mix(), new SplittableRandom(seed));
         Optional<Usage> before = usage.get();
         List<Send> sends = load.apply(generator);
         return new Unchecked(generator, rate, length, sends, usage.get().flatMap(after -> before.map(after::since)));

@@ -6,25 +6,39 @@ import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.network.Racks;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the kernel has counted for all the nodes of a lab.
  *
+ * @param cpuMs of the nodes' own processes
+ * @param busyMs of each node's cores, whatever ran on them; empty if the nodes and the load do not each have their own
  * @param diskReadBytes what the page cache did not have
  * @param bytesAcrossRacks null if the lab has no uplinks
  */
 public record Usage(
-        long cpuMs, long diskReadBytes, @Nullable Long bytesAcrossRacks) {
+        long cpuMs,
+        SortedMap<String, Long> busyMs,
+        long diskReadBytes,
+        @Nullable Long bytesAcrossRacks) {
     static Usage of(LocalCluster cluster) {
         List<HostProcess> processes = cluster.nodes().stream()
                 .map(LabNode::process)
                 .flatMap(Optional::stream)
                 .toList();
+        var busyMs = new TreeMap<String, Long>();
+        if (cluster.spec().cores() != null && cluster.spareCores().count() > 0) {
+            cluster.nodes()
+                    .forEach(node ->
+                            busyMs.put(node.name(), node.cores().busyTime().toMillis()));
+        }
         return new Usage(
                 processes.stream()
                         .mapToLong(process -> process.cpuTime().toMillis())
                         .sum(),
+                busyMs,
                 processes.stream().mapToLong(HostProcess::diskReadBytes).sum(),
                 cluster.spec().uplink() == null
                         ? null
@@ -33,9 +47,19 @@ public record Usage(
                                 .sum());
     }
 
+    /** All that the nodes' cores did, with the kernel's interrupts and threads where those can be told apart. */
+    public long allCpuMs() {
+        return busyMs.isEmpty()
+                ? cpuMs
+                : busyMs.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     Usage since(Usage earlier) {
+        var busySince = new TreeMap<>(busyMs);
+        busySince.replaceAll((node, ms) -> ms - earlier.busyMs.getOrDefault(node, ms));
         return new Usage(
                 cpuMs - earlier.cpuMs,
+                busySince,
                 diskReadBytes - earlier.diskReadBytes,
                 bytesAcrossRacks == null || earlier.bytesAcrossRacks == null
                         ? null

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -39,6 +40,11 @@ public record InvocationReply(int status, JsonNode json) {
 
     public String result() {
         return json.path("result").asText("");
+    }
+
+    /** What the function's own code used. */
+    public Duration guestCpu() {
+        return Duration.ofNanos(1000 * json.path("cpu_micros").asLong());
     }
 
     public String errorCode() {

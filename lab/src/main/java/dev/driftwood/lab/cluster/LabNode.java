@@ -5,9 +5,11 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.ControlGroup;
+import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
+import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.network.Racks;
 import java.net.URI;
 import java.nio.file.Files;
@@ -71,6 +73,16 @@ public final class LabNode {
     /** Its {@code HOST:PORT} for other nodes. With shaped uplinks, only they can reach it. */
     public String peerAddress() {
         return peerAddress;
+    }
+
+    /** Those that it is pinned to, or else all of the lab's. */
+    public Cores cores() {
+        return folder.read().coresOf(member);
+    }
+
+    /** {@code program} as if it ran on this node's machine: on its cores, and behind its uplink. */
+    public Tool beside(Tool program) {
+        return folder.read().onMachineOf(member, program);
     }
 
     public Path dataDir() {

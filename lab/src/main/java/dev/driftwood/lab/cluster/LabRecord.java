@@ -3,7 +3,9 @@ package dev.driftwood.lab.cluster;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Cores;
+import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.network.AddressBlock;
+import dev.driftwood.lab.network.Racks;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -86,5 +88,16 @@ record LabRecord(
         byte[] random = new byte[bytes];
         new SecureRandom().nextBytes(random);
         return HexFormat.of().formatHex(random);
+    }
+
+    Cores coresOf(Member member) {
+        Integer each = spec.cores();
+        return each == null ? cores : cores.share(member.number(), each);
+    }
+
+    Tool onMachineOf(Member member, Tool program) {
+        Tool pinned =
+                spec.cores() == null ? program : program.inside(coresOf(member).pinning());
+        return spec.uplink() == null ? pinned : pinned.inside(new Racks(block()).entering(member.number()));
     }
 }

@@ -8,7 +8,6 @@ import dev.driftwood.lab.host.ControlGroup;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.Tool;
-import dev.driftwood.lab.network.Racks;
 import dev.driftwood.node.config.BadConfiguration;
 import dev.driftwood.node.config.NodeConfig;
 import java.io.IOException;
@@ -77,14 +76,10 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         options.addAll(jvmOptions);
         Tool node = Checkout.java(
                 options, NODE_MAIN, "--config", folder.configFile(member).toString());
-        if (spec.cores() != null) {
-            node = node.inside(lab.cores().share(member.number(), spec.cores()).pinning());
-        }
-        if (spec.uplink() != null) {
-            node = node.inside(new Racks(lab.block()).entering(member.number()));
-        }
         // A session of its own lets the node outlive the command, its terminal and a Ctrl-C.
-        return node.inside(Tool.of("sh", "-c", GATE, "sh")).inside(Tool.of("setsid"));
+        return lab.onMachineOf(member, node)
+                .inside(Tool.of("sh", "-c", GATE, "sh"))
+                .inside(Tool.of("setsid"));
     }
 
     private String configuration(Map<String, String> overrides) throws IOException {

@@ -3,6 +3,8 @@ package dev.driftwood.lab.host;
 import static java.util.stream.Collectors.joining;
 
 import dev.driftwood.lab.LabException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +12,9 @@ import java.util.stream.IntStream;
 /** Some of the host's cores, written as the kernel writes them: {@code 0-3,8}. */
 public record Cores(List<Integer> ids) {
     private static final int PIN_ATTEMPTS = 5;
+
+    /** Idle, waiting for a disk, and stolen by a hypervisor. The kernel times these, where it only samples the rest. */
+    private static final List<Integer> NOT_BUSY_FIELDS = List.of(4, 5, 8);
 
     public static Cores parse(String list) {
         if (!list.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
@@ -42,6 +47,20 @@ public record Cores(List<Integer> ids) {
 
     public Cores without(Cores other) {
         return new Cores(ids.stream().filter(id -> !other.ids.contains(id)).toList());
+    }
+
+    /** A clock that runs for each of these cores that is busy with anything, interrupts included. Its zero is arbitrary. */
+    public Duration busyTime() {
+        long now = System.nanoTime();
+        long notOursTicks = Folders.read(Path.of("/proc/stat"))
+                .lines()
+                .map(line -> line.split(" +"))
+                .filter(field -> field[0].matches("cpu\\d+") && ids.contains(Integer.valueOf(field[0].substring(3))))
+                .mapToLong(field -> NOT_BUSY_FIELDS.stream()
+                        .mapToLong(i -> Long.parseLong(field[i]))
+                        .sum())
+                .sum();
+        return Duration.ofNanos(now).multipliedBy(count()).minus(HostProcess.TICK.multipliedBy(notOursTicks));
     }
 
     /** Starts what follows it on these cores alone. */

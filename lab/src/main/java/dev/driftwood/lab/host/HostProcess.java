@@ -20,7 +20,7 @@ public record HostProcess(long pid, long startTick, String boot) {
     private static final Duration POLL = Duration.ofMillis(5);
     private static final Duration SIGNAL_WAIT = Duration.ofSeconds(60);
     /** The unit of the times in /proc, which Linux fixes whatever its own tick is. */
-    private static final Duration TICK = Duration.ofMillis(10);
+    static final Duration TICK = Duration.ofMillis(10);
 
     public static HostProcess of(long pid) {
         Stat stat = Stat.of(pid).orElseThrow(() -> new LabException("process " + pid + " has ended"));

@@ -5,8 +5,10 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.client.NoReplyException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -14,13 +16,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Sends calls to the nodes in turn, each once and under an id of its own. One run at a time. */
+/** Sends calls to the nodes, each under an id of its own. One run at a time. */
 public final class LoadGenerator {
     /** Each holds a socket. A call that is due beyond this is not sent, and counts as unanswered. */
     private static final int MAX_IN_FLIGHT = 10_000;
@@ -34,12 +37,24 @@ public final class LoadGenerator {
     private final List<DriftwoodClient> nodes;
     private final Function<RandomGenerator, Call> mix;
     private final RandomGenerator random;
+    private final Balancing balancing;
+    private final AtomicIntegerArray openCalls;
     private final AtomicInteger turn = new AtomicInteger();
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
     private volatile long start;
 
     public LoadGenerator(List<DriftwoodClient> nodes, Function<RandomGenerator, Call> mix, RandomGenerator random) {
+        this(nodes, Balancing.IN_TURN, mix, random);
+    }
+
+    public LoadGenerator(
+            List<DriftwoodClient> nodes,
+            Balancing balancing,
+            Function<RandomGenerator, Call> mix,
+            RandomGenerator random) {
         this.nodes = List.copyOf(nodes);
+        this.balancing = balancing;
+        this.openCalls = new AtomicIntegerArray(nodes.size());
         this.mix = mix;
         this.random = random;
     }
@@ -152,7 +167,48 @@ public final class LoadGenerator {
     }
 
     private InvocationReply invoke(Call call) {
-        return nextNode().invokeAs(newId(), call.function(), call.arguments());
+        String id = newId();
+        Function<DriftwoodClient, InvocationReply> invoke =
+                node -> node.invokeAs(id, call.function(), call.arguments());
+        return switch (balancing) {
+            case IN_TURN -> invoke.apply(nextNode());
+            case LEAST_BUSY -> throughLeastBusy(invoke);
+            case FAILING_OVER -> failingOver(invoke);
+        };
+    }
+
+    private InvocationReply throughLeastBusy(Function<DriftwoodClient, InvocationReply> invoke) {
+        int chosen;
+        synchronized (openCalls) {
+            int first = turn.getAndIncrement();
+            chosen = IntStream.range(first, first + nodes.size())
+                    .mapToObj(i -> Math.floorMod(i, nodes.size()))
+                    .min(Comparator.comparingInt(openCalls::get))
+                    .orElseThrow();
+            openCalls.incrementAndGet(chosen);
+        }
+        try {
+            return invoke.apply(nodes.get(chosen));
+        } finally {
+            openCalls.decrementAndGet(chosen);
+        }
+    }
+
+    private InvocationReply failingOver(Function<DriftwoodClient, InvocationReply> invoke) {
+        int first = turn.getAndIncrement();
+        for (int tried = 0; ; tried++) {
+            boolean isLast = tried == nodes.size() - 1;
+            try {
+                InvocationReply reply = invoke.apply(nodes.get(Math.floorMod(first + tried, nodes.size())));
+                if (isLast || !reply.state().equals("unknown")) {
+                    return reply;
+                }
+            } catch (NoReplyException e) {
+                if (isLast) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static String newId() {

@@ -40,6 +40,11 @@ public record Send(
         return reply != null && reply.succeeded();
     }
 
+    /** What the function's own code used, by its reply. */
+    public Duration guestCpu() {
+        return reply == null ? Duration.ZERO : reply.guestCpu();
+    }
+
     public boolean onTime() {
         return succeeded() && isOnTime(took, call.nativeCpu());
     }

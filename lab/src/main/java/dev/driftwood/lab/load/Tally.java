@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param waitMs of the successes
  * @param lagMs how late the generator itself sent
  * @param nativeCpuMs the mean for a call
+ * @param guestCpuMs the mean for a success
  */
 public record Tally(
         int sent,
@@ -32,7 +33,8 @@ public record Tally(
         SortedMap<String, Long> errors,
         Spread waitMs,
         Spread lagMs,
-        double nativeCpuMs) {
+        double nativeCpuMs,
+        double guestCpuMs) {
     private static final int PERCENT_ON_TIME = 99;
 
     public record Spread(double p50, double p90, double p99, double max) {
@@ -72,6 +74,11 @@ public record Tally(
                 Spread.of(sends.stream().map(Send::lag)),
                 sends.stream()
                         .mapToDouble(send -> millis(send.call().nativeCpu()))
+                        .average()
+                        .orElse(0),
+                sends.stream()
+                        .filter(Send::succeeded)
+                        .mapToDouble(send -> millis(send.guestCpu()))
                         .average()
                         .orElse(0));
     }

@@ -13,4 +13,8 @@ public record Finding(String row, String what, double value, String reach, boole
     public static Finding atMost(String row, String what, double value, double most) {
         return new Finding(row, what, value, "<= " + Plot.number(most), value <= most);
     }
+
+    String line() {
+        return "%-6s %-8s %7s (%s) %s%n".formatted(met ? "met" : "MISSED", row, Plot.number(value), reach, what);
+    }
 }

@@ -1,11 +1,16 @@
 package dev.driftwood.lab.bench.report;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.driftwood.lab.bench.Conditions;
 import dev.driftwood.lab.bench.Run;
 import java.util.List;
 
-/** What {@code bench media} found. docs/goodput.md explains each field. Rates are a second, for all cores. */
+/**
+ * What {@code bench media} found. docs/goodput.md explains each field. Rates are a second, for all cores, and not a
+ * number if no chosen row measured them.
+ */
 public record MediaReport(
         double goodput,
         double nativeLimit,
@@ -13,24 +18,21 @@ public record MediaReport(
         double saturatedThroughput,
         double nativeCpuMs,
         String pageCache,
+        List<Finding> findings,
         @JsonUnwrapped Totals totals,
         List<Conditions> conditions,
         List<Run> runs)
         implements Report {
     @Override
     public String figures() {
-        return """
-                Goodput        %.1f/s on %d cores, which is %.1f%% of native
-                Saturated      %.1f/s
-                Native limit   %.1f/s, at %.1f ms of CPU a request
-                Page cache     %s
-                """.formatted(
-                        goodput,
-                        conditions.getFirst().cores(),
-                        100 * goodputOverNative,
-                        saturatedThroughput,
-                        nativeLimit,
-                        nativeCpuMs,
-                        pageCache);
+        return "Goodput %s/s, saturated %s/s, native limit %.1f/s (%.1f ms a request on %d cores). Page cache: %s.%n"
+                        .formatted(
+                                Plot.number(goodput),
+                                Plot.number(saturatedThroughput),
+                                nativeLimit,
+                                nativeCpuMs,
+                                conditions.getFirst().cores(),
+                                pageCache)
+                + findings.stream().map(Finding::line).collect(joining());
     }
 }

@@ -48,15 +48,7 @@ public record ReachReport(
         plots.stream()
                 .filter(Plot::fitsATable)
                 .forEach(plot -> text.append(plot.table()).append('\n'));
-        for (Finding finding : findings) {
-            text.append("%-6s %-8s %7s (%s) %s%n"
-                    .formatted(
-                            finding.met() ? "met" : "MISSED",
-                            finding.row(),
-                            Plot.number(finding.value()),
-                            finding.reach(),
-                            finding.what()));
-        }
+        findings.forEach(finding -> text.append(finding.line()));
         return text.toString();
     }
 }

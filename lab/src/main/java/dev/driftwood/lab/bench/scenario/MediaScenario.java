@@ -6,43 +6,147 @@ import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.Trials;
+import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.MediaReport;
 import dev.driftwood.lab.bench.report.Totals;
+import dev.driftwood.lab.load.Send;
+import dev.driftwood.lab.load.Tally;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The goodput of the main job, against the same codecs built natively. */
+/** The main job, against the same codecs built natively. See docs/goodput.md. */
 public final class MediaScenario {
     /** Metadata aside, a warm cluster reads nothing from disk. One cold object is megabytes. */
     private static final long WARM_DISK_BYTES_FOR_A_SEND = 64 * 1024;
 
-    private MediaScenario() {}
+    /** As a share of the native limit. */
+    private static final double LOW_LOAD = 0.08;
 
-    public static MediaReport run(Rig rig) {
-        Traffic traffic = rig.traffic();
-        Trials trials = rig.trials();
+    public enum Row {
+        GUEST,
+        OUTSIDE,
+        QUIET,
+        GOODPUT,
+        KILL
+    }
+
+    private final Rig rig;
+    private final Trials trials;
+    private final Traffic traffic;
+    private final double nativeCpuMs;
+    private final double nativeLimit;
+    private final List<Finding> findings = new ArrayList<>();
+    private @Nullable Run saturated;
+    private double goodput = Double.NaN;
+
+    private MediaScenario(Rig rig) {
+        this.rig = rig;
+        trials = rig.trials();
+        traffic = rig.traffic();
+        nativeCpuMs = rig.meanNativeCpu().toNanos() / 1e6;
+        nativeLimit = rig.conditions().cores() * 1000 / nativeCpuMs;
+    }
+
+    /** @param knownCapacity the goodput of the mix, which the kill needs and otherwise searches for */
+    public static MediaReport run(Rig rig, Set<Row> rows, OptionalDouble knownCapacity) {
+        return new MediaScenario(rig).run(rows, knownCapacity);
+    }
+
+    private MediaReport run(Set<Row> rows, OptionalDouble knownCapacity) {
         rig.warmUp(traffic);
-        double saturated = trials.saturate("saturate", traffic).correctPerSecond();
-        double goodput = trials.goodput("", traffic, saturated)
-                .map(Run::correctPerSecond)
-                .orElse(0.0);
-
-        if (trials.runs().stream().anyMatch(run -> run.all().reused() > 0)) {
+        for (Row row : rows) {
+            findings.addAll(
+                    switch (row) {
+                        case GUEST -> List.of(guestOverNative());
+                        case OUTSIDE -> List.of(outsideGuests());
+                        case QUIET -> List.of(waitAtLowLoad());
+                        case GOODPUT ->
+                            List.of(Finding.atLeast(
+                                    "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 55));
+                        case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
+                    });
+        }
+        List<Run> runs = trials.runs();
+        if (runs.stream().anyMatch(run -> run.all().reused() > 0)) {
             throw new LabException("this cluster shared work between calls; goodput is measured with reuse = off");
         }
-        Conditions conditions = rig.conditions();
-        double nativeCpuMs = rig.meanNativeCpu().toNanos() / 1e6;
-        double nativeLimit = conditions.cores() * 1000 / nativeCpuMs;
-        List<Run> runs = trials.runs();
+        List<Conditions> conditions = List.of(rig.conditions());
         return new MediaReport(
                 goodput,
                 nativeLimit,
                 goodput / nativeLimit,
-                saturated,
+                saturated == null ? Double.NaN : saturated.correctPerSecond(),
                 nativeCpuMs,
-                pageCacheIn(runs.getLast()),
+                pageCacheIn(saturated == null ? runs.getLast() : saturated),
+                findings,
                 Totals.of(runs),
-                List.of(conditions),
+                conditions,
                 runs);
+    }
+
+    /** At saturation, since the native build too was timed with every core busy. */
+    private Finding guestOverNative() {
+        Tally thumbnails = Tally.of(saturated().sends().stream()
+                .filter(send -> send.succeeded() && send.call().function().equals("thumbnail"))
+                .toList());
+        String what = "a thumbnail's guest CPU over native (%.1f ms, %.1f ms)"
+                .formatted(thumbnails.guestCpuMs(), thumbnails.nativeCpuMs());
+        return Finding.atMost("guest", what, thumbnails.guestCpuMs() / thumbnails.nativeCpuMs(), 1.35);
+    }
+
+    private Finding outsideGuests() {
+        Run run = saturated();
+        double outsideMs = run.cpuMs() - run.all().guestCpuMs();
+        String what = "%% of CPU outside guest code at saturation (%.1f of %.1f ms a call; cores %.0f%% busy)"
+                .formatted(
+                        outsideMs,
+                        run.cpuMs(),
+                        run.cpuMs()
+                                * run.correctPerSecond()
+                                / 10
+                                / rig.conditions().cores());
+        return Finding.atMost("outside", what, 100 * outsideMs / run.cpuMs(), 10);
+    }
+
+    /** The median of each call's own ratio. One that did not succeed counts as infinite. */
+    private Finding waitAtLowLoad() {
+        Run run = trials.check(
+                "low load",
+                trials.openLoop(
+                        traffic, LOW_LOAD * nativeLimit, rig.plan().timing().measure()));
+        double[] ratios = run.sends().stream()
+                .mapToDouble(send -> send.succeeded()
+                        ? (double) send.took().toNanos()
+                                / (double) send.guestCpu().toNanos()
+                        : Double.POSITIVE_INFINITY)
+                .sorted()
+                .toArray();
+        String what = "median wait over guest CPU at %.1f/s (medians: wait %.1f ms, guest %.1f ms)"
+                .formatted(
+                        LOW_LOAD * nativeLimit,
+                        run.all().waitMs().p50(),
+                        Tally.Spread.of(run.sends().stream().map(Send::guestCpu))
+                                .p50());
+        return Finding.atMost("quiet", what, ratios.length == 0 ? Double.NaN : ratios[ratios.length / 2], 1.15);
+    }
+
+    private Run saturated() {
+        if (saturated == null) {
+            saturated = trials.saturate("saturate", traffic);
+        }
+        return saturated;
+    }
+
+    private double goodput() {
+        if (Double.isNaN(goodput)) {
+            goodput = trials.goodput("", traffic, saturated().correctPerSecond())
+                    .map(Run::correctPerSecond)
+                    .orElse(0.0);
+        }
+        return goodput;
     }
 
     private static String pageCacheIn(Run run) {
