@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             CaptureCommand.class,
             MediaBenchCommand.class,
+            PeersBenchCommand.class,
             PlacementBenchCommand.class,
             ViralBenchCommand.class,
             ParkedBenchCommand.class,

@@ -21,6 +21,10 @@ public record Plan(
      */
     public record Timing(Duration warmUp, int probes, Duration probe, Duration measure) {}
 
+    public Plan withMix(MixSpec other) {
+        return new Plan(corpus, other, cacheShare, timing, folder, progress);
+    }
+
     /** For a second cluster in the same benchmark. */
     public Plan another(String name, CorpusSpec otherCorpus, double otherCacheShare) {
         return new Plan(otherCorpus, mix, otherCacheShare, timing, folder.resolve(name), progress);

@@ -18,6 +18,7 @@ import dev.driftwood.lab.media.MediaObject;
 import dev.driftwood.lab.media.Mix;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.media.References;
+import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.network.LinkRate;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,7 +79,7 @@ public final class Rig {
             (spare.count() > 0 ? spare : all).pinThisProcess();
 
             plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
-            long cacheKib = Math.round(corpus.bytes() * plan.cacheShare() / 1024);
+            long cacheKib = rig.cacheBytes() / 1024;
             lab.nodes().forEach(node -> node.setSetting("store.cache", cacheKib == 0 ? "0" : cacheKib + "k"));
             lab.start();
             rig.stock();
@@ -141,7 +142,11 @@ public final class Rig {
 
     /** A call with an output of its own. */
     public Call call(Job job, int liveStateKib) {
-        return new MediaCall(job.to(newOutput(), liveStateKib), references);
+        return call(job.to(newOutput(), liveStateKib));
+    }
+
+    public Call call(Request request) {
+        return new MediaCall(request, references);
     }
 
     /** Searches for the goodput of the plan's mix. */
@@ -151,6 +156,11 @@ public final class Rig {
                 .map(Run::correctPerSecond)
                 .orElseThrow(() ->
                         new LabException("the cluster kept up at no rate, so it has no capacity; give --capacity"));
+    }
+
+    /** What one node may keep of objects that it does not hold. */
+    public long cacheBytes() {
+        return Math.round(corpus.bytes() * plan.cacheShare());
     }
 
     public Duration meanNativeCpu() {

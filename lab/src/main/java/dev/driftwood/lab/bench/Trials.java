@@ -74,11 +74,16 @@ public final class Trials {
         steady = false;
         while (!steady && !end.hasPassed()) {
             Duration round = end.atMost(WARM_UP_ROUND).remaining();
-            Unchecked load = send(traffic, freshSeed.incrementAndGet(), null, round, it -> it.closedLoop(cores, round));
-            work.addFirst(check("warm-up", load).nativeCores());
+            work.addFirst(settle("warm-up", traffic, round).nativeCores());
             steady = work.size() >= 2 * ROUNDS_COMPARED
                     && sumOfRounds(work, 0) <= STILL_WARMING * sumOfRounds(work, ROUNDS_COMPARED);
         }
+    }
+
+    /** Load that gives no figure: one client a core, with calls that no measured run will draw. */
+    public Run settle(String phase, Traffic traffic, Duration length) {
+        return check(
+                phase, send(traffic, freshSeed.incrementAndGet(), null, length, it -> it.closedLoop(cores, length)));
     }
 
     /** Throughput with every core, or else every link, busy. */

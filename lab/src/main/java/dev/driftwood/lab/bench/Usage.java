@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param busyMs of each node's cores, whatever ran on them; empty if the nodes and the load do not each have their own
  * @param diskReadBytes what the page cache did not have
  * @param bytesAcrossRacks null if the lab has no uplinks
+ * @param bytesBetweenNodes within racks too; likewise null
  */
 public record Usage(
         long cpuMs,
         SortedMap<String, Long> busyMs,
         long diskReadBytes,
-        @Nullable Long bytesAcrossRacks) {
+        @Nullable Long bytesAcrossRacks,
+        @Nullable Long bytesBetweenNodes) {
     static Usage of(LocalCluster cluster) {
         List<HostProcess> processes = cluster.nodes().stream()
                 .map(LabNode::process)
@@ -44,7 +46,8 @@ public record Usage(
                         ? null
                         : cluster.uplinkBytes().values().stream()
                                 .mapToLong(Racks.UplinkBytes::sent)
-                                .sum());
+                                .sum(),
+                cluster.spec().uplink() == null ? null : cluster.bytesBetweenNodes());
     }
 
     /** All that the nodes' cores did, with the kernel's interrupts and threads where those can be told apart. */
@@ -61,8 +64,11 @@ public record Usage(
                 cpuMs - earlier.cpuMs,
                 busySince,
                 diskReadBytes - earlier.diskReadBytes,
-                bytesAcrossRacks == null || earlier.bytesAcrossRacks == null
-                        ? null
-                        : bytesAcrossRacks - earlier.bytesAcrossRacks);
+                less(bytesAcrossRacks, earlier.bytesAcrossRacks),
+                less(bytesBetweenNodes, earlier.bytesBetweenNodes));
+    }
+
+    private static @Nullable Long less(@Nullable Long now, @Nullable Long before) {
+        return now == null || before == null ? null : now - before;
     }
 }

@@ -200,6 +200,10 @@ public final class LocalCluster implements AutoCloseable {
         return racks().uplinkBytes();
     }
 
+    public long bytesBetweenNodes() {
+        return racks().bytesBetweenNodes();
+    }
+
     /** Stops every node in good order, and removes the lab's namespaces, rules and limits. The data stays. */
     public void down() {
         folder.change(() -> {

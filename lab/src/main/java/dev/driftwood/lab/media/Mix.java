@@ -69,7 +69,7 @@ public final class Mix {
         return new Stratum(weight, jobs, new Zipf(jobs.size(), spec.zipfExponent()));
     }
 
-    private static Job thumbnail(MediaObject photo) {
+    public static Job thumbnail(MediaObject photo) {
         return new Job("thumbnail", photo.name(), "jpg", Map.of("max_side", THUMBNAIL_SIDE));
     }
 

@@ -45,6 +45,11 @@ public final class References {
                 .sum()));
     }
 
+    /** What the native build made of it. */
+    public byte[] output(Job job) {
+        return run(job).output();
+    }
+
     /** What is wrong with this output, if anything. */
     public Optional<String> check(Job job, byte[] output) {
         byte[] expected = run(job).output();

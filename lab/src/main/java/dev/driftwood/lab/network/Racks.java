@@ -103,8 +103,7 @@ public record Racks(AddressBlock block) {
 
     public SortedMap<String, UplinkBytes> uplinkBytes() {
         var counts = new TreeMap<String, UplinkBytes>();
-        Tool links = Tool.of("ip", "-json", "-statistics", "link").inside(enteringFabric());
-        for (JsonNode link : Json.parse(links.run())) {
+        for (JsonNode link : links()) {
             String name = link.path("ifname").asText();
             if (name.startsWith(UP)) {
                 counts.put(
@@ -115,6 +114,20 @@ public record Racks(AddressBlock block) {
             }
         }
         return counts;
+    }
+
+    /** All that nodes have sent to one another, within racks and across them. */
+    public long bytesBetweenNodes() {
+        return links().valueStream()
+                .filter(link -> link.path("ifname").asText().matches("p\\d+"))
+                .mapToLong(link -> link.at("/stats64/rx/bytes").asLong())
+                .sum();
+    }
+
+    private JsonNode links() {
+        return Json.parse(Tool.of("ip", "-json", "-statistics", "link")
+                .inside(enteringFabric())
+                .run());
     }
 
     /** Removes all that this lab made, and nothing else. The fabric goes last, since it marks that there is more. */

@@ -45,7 +45,7 @@ public record LargeReads(double overNginx, List<Turn> driftwood, List<Turn> ngin
             }
         }
         HostProcess process = node.process().orElseThrow();
-        try (var yardstick = new Nginx(dir, objects, cores)) {
+        try (var yardstick = new Yardstick(dir, objects, cores)) {
             var toNginx = new Connections(yardstick.url(), toNode.token());
             read(toNginx, objects, TURN, random.nextLong(), yardstick::cpuTime);
             read(toNode, objects, WARM_UP, random.nextLong(), process::cpuTime);

@@ -1,0 +1,32 @@
+package dev.driftwood.lab.host;
+
+import java.nio.file.Path;
+
+/** nginx serving the folder {@code files} with sendfile, and taking PUTs into it. It checks and syncs nothing. */
+public final class Nginx {
+    private Nginx() {}
+
+    /** Writes its configuration into {@code dir}, and returns the command that runs it there. */
+    public static Tool serving(Path dir, String address, int workers) {
+        Path configuration = Folders.create(dir).resolve("nginx.conf");
+        Folders.replace(configuration, """
+                daemon off;
+                user %s;
+                worker_processes %d;
+                pid nginx.pid;
+                events {}
+                http {
+                    access_log off;
+                    sendfile on;
+                    tcp_nopush on;
+                    open_file_cache max=1000;
+                    keepalive_requests 1000000;
+                    keepalive_timeout 1h;
+                    client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+                    uwsgi_temp_path temp; scgi_temp_path temp;
+                    server { listen %s reuseport; root files; dav_methods PUT; create_full_put_path on; }
+                }
+                """.formatted(System.getProperty("user.name"), workers, address));
+        return Tool.of("nginx", "-p", dir + "/", "-c", configuration.toString(), "-e", "stderr");
+    }
+}
