@@ -111,7 +111,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     public Listing list(Listing.Request request, Deadline deadline) {
         try (var _ = listings.take(LISTING_MEMORY_BYTES, deadline)
                 .orElseThrow(() -> new StoreException.Unavailable("this node has too many listings under way", null))) {
-            return Lister.list(shards::scan, shards.all(), request, deadline);
+            return Lister.list(shards::scan, shards.ranges(), request, deadline);
         }
     }
 
@@ -137,7 +137,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public boolean holdsHere(ObjectName name) {
-        return shards.isHere(shards.of(name));
+        return shards.isHere(name.hash());
     }
 
     @Override

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.peer.FileService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -93,7 +92,7 @@ class RepairTest extends StoreScenario {
 
         List.of(a, c).forEach(node -> node.store().start());
 
-        eventually().until(() -> !Files.exists(c.objects().resolve("shard-1")));
+        eventually().until(() -> c.files().isEmpty());
         assertThat(a.files()).hasSize(1);
     }
 }

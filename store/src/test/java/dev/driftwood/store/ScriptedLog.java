@@ -14,6 +14,8 @@ import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
@@ -92,7 +94,7 @@ final class ScriptedLog {
     }
 
     private synchronized Context context() {
-        return new Context(SHARD, 0, roster);
+        return new Context(SHARD, 0, roster, HashRange.ALL);
     }
 
     /** The log as one node sees it. Nobody leads, so the shard's clock moves only when the test moves it. */
@@ -112,13 +114,13 @@ final class ScriptedLog {
         public void register(Machine same) {}
 
         @Override
-        public ByteString propose(GroupId group, MachineId id, ByteString command, Deadline deadline)
+        public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
             return ScriptedLog.this.propose(command);
         }
 
         @Override
-        public ByteString query(GroupId group, MachineId id, ByteString query, Deadline deadline) {
+        public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) {
             return ScriptedLog.this.query(query);
         }
 

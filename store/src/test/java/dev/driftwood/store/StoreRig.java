@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Real stores with real disks and sockets in one JVM, around a {@link ScriptedLog}. Upkeep runs once it is started. */
 final class StoreRig implements AutoCloseable {
@@ -69,8 +70,9 @@ final class StoreRig implements AutoCloseable {
         }
 
         List<File> files() {
-            File[] files = objects.resolve("shard-1").toFile().listFiles((_, name) -> name.contains("-"));
-            return files == null ? List.of() : List.of(files);
+            return Stream.of(objects.toFile().listFiles((_, name) -> name.startsWith("hash-")))
+                    .flatMap(each -> Stream.of(each.listFiles()))
+                    .toList();
         }
 
         void flipBit(long position) throws IOException {

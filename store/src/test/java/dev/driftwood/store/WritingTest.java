@@ -155,7 +155,7 @@ class WritingTest extends StoreScenario {
 
         eventually()
                 .until(() -> Stream.of(a, b, c).allMatch(node -> node.files().size() == 1));
-        assertThat(a.files().getFirst().getName()).startsWith("0000000000000001-");
+        assertThat(a.files().getFirst().getName()).contains("-0000000000000001-");
         assertThat(outsider.read(NAME)).isEqualTo(LARGE);
     }
 

@@ -2,7 +2,7 @@ package dev.driftwood.cluster.consensus;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Recipient;
 
 /** Commands and queries for any group, from any node. Calls block until their deadline. */
 public interface GroupCalls {
@@ -16,9 +16,9 @@ public interface GroupCalls {
      * @throws OutcomeUnknown possibly well before the deadline, as when the leader died with the command in hand. A
      *     caller whose command is safe to repeat should propose it again
      */
-    ByteString propose(GroupId group, MachineId machine, ByteString command, Deadline deadline)
+    ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown;
 
     /** Answers from a state that includes every command that was committed before this call began. */
-    ByteString query(GroupId group, MachineId machine, ByteString query, Deadline deadline) throws NotApplied;
+    ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied;
 }

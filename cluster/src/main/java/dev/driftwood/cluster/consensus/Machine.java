@@ -19,4 +19,10 @@ public interface Machine {
 
     /** Answers from one consistent state. An exception fails this query alone. */
     ByteString query(ByteString query, TableView state, Context context);
+
+    /**
+     * Follows a split. Each half starts with a copy of the whole table, and is told here, once, that only the hashes in
+     * {@code context} are its own. It gets no command or query for any other. Writes wait for this, so it must be brief.
+     */
+    default void narrow(Table state, Context context) {}
 }

@@ -18,7 +18,9 @@ import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -105,17 +107,17 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
-    public ByteString propose(GroupId group, MachineId machine, ByteString command, Deadline deadline)
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
         if (command.size() > MAX_COMMAND_BYTES) {
             throw new NotApplied("A command has at most " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
         }
-        return router.propose(group, command(machine, command), deadline);
+        return router.propose(groupOf(to), command(machine, command), deadline);
     }
 
     @Override
-    public ByteString query(GroupId group, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
-        return router.query(group, command(machine, query), deadline);
+    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
+        return router.query(groupOf(to), command(machine, query), deadline);
     }
 
     @Override
@@ -184,5 +186,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     private static Command command(MachineId machine, ByteString body) {
         return Command.newBuilder().setMachine(machine.value()).setBody(body).build();
+    }
+
+    private GroupId groupOf(Recipient to) {
+        return switch (to) {
+            case GroupId group -> group;
+            case KeyHash hash -> host.maps().current().shardFor(hash);
+        };
     }
 }

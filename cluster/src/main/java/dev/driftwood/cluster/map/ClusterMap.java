@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.map;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.cluster.identity.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,12 +93,23 @@ public final class ClusterMap {
     }
 
     public ShardId shardFor(String key) {
-        return shardFor(key.getBytes(UTF_8));
+        return shardFor(KeyHash.of(key));
     }
 
-    public ShardId shardFor(byte[] key) {
-        int found = Arrays.binarySearch(firstHashes, Shard.hash(key));
-        return shards.get(found >= 0 ? found : -found - 2).id();
+    public ShardId shardFor(KeyHash hash) {
+        return shards.get(placeOf(hash)).id();
+    }
+
+    /** The hashes of the shard that has this one. */
+    public HashRange rangeAround(KeyHash hash) {
+        int place = placeOf(hash);
+        return new HashRange(
+                firstHashes[place], place + 1 < firstHashes.length ? firstHashes[place + 1] - 1 : Long.MAX_VALUE);
+    }
+
+    private int placeOf(KeyHash hash) {
+        int found = Arrays.binarySearch(firstHashes, hash.value());
+        return found >= 0 ? found : -found - 2;
     }
 
     /** The map's own group, and then every shard's. */

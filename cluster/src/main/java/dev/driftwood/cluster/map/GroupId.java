@@ -1,7 +1,7 @@
 package dev.driftwood.cluster.map;
 
 /** Names a consensus group: a shard, or the one group that holds the map. */
-public sealed interface GroupId permits ShardId, GroupId.MapGroup {
+public sealed interface GroupId extends Recipient permits ShardId, GroupId.MapGroup {
     GroupId MAP = new MapGroup();
 
     /** The number that stands for this group on the wire and on disk. It is never used for another. */

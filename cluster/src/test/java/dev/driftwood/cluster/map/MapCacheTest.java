@@ -70,7 +70,7 @@ class MapCacheTest {
         assertThat(counts)
                 .hasSize(12)
                 .allSatisfy((_, count) -> assertThat(count).isBetween(850L, 1150L));
-        assertThat(Shard.hash(new byte[0])).isEqualTo(0xe3b0c44298fc1c14L);
+        assertThat(KeyHash.of("").value()).isEqualTo(0xe3b0c44298fc1c14L);
     }
 
     private static void assertSame(ClusterMap actual, ClusterMap expected) {

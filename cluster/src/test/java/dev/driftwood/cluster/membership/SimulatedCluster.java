@@ -10,6 +10,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.MapUpdates;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.ShardId;
@@ -133,7 +134,8 @@ final class SimulatedCluster {
     }
 
     Refusal apply(MapCommand.Builder command) {
-        var result = machine.apply(command.build().toByteString(), state, new Context(GroupId.MAP, 0, Roster.UNKNOWN));
+        var result = machine.apply(
+                command.build().toByteString(), state, new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL));
         MapMachine.newerThan(map.epoch(), state).ifPresent(next -> {
             updateBytes += MapUpdates.between(map, next).getSerializedSize();
             map = next;

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.store.object.StoreException;
@@ -40,12 +40,12 @@ class ClosingTest {
 
     private static final class Unasked implements GroupCalls {
         @Override
-        public ByteString propose(GroupId group, MachineId machine, ByteString command, Deadline deadline) {
+        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
             throw new AssertionError("a probe changes nothing");
         }
 
         @Override
-        public ByteString query(GroupId group, MachineId machine, ByteString query, Deadline deadline) {
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
             throw new AssertionError("a probe asks only the store");
         }
     }

@@ -14,6 +14,8 @@ import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Command;
@@ -40,9 +42,10 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(GroupId group, MachineId id, ByteString command, Deadline deadline)
+    public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
-        return network.change((ShardId) group, () -> apply(group, command));
+        var group = (ShardId) to;
+        return network.change(group, () -> apply(group, command));
     }
 
     private ByteString apply(GroupId group, ByteString command) {
@@ -64,8 +67,9 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     @Override
-    public ByteString query(GroupId group, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
-        return network.ask((ShardId) group, () -> machine.query(query, table(group), context(group)));
+    public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+        var group = (ShardId) to;
+        return network.ask(group, () -> machine.query(query, table(group), context(group)));
     }
 
     /** What a replica would show now. It may be kept, to stand for one that lags. */
@@ -90,6 +94,6 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     private Context context(GroupId group) {
-        return new Context(group, applied.getOrDefault(group, 0L), Roster.UNKNOWN);
+        return new Context(group, applied.getOrDefault(group, 0L), Roster.UNKNOWN, HashRange.ALL);
     }
 }

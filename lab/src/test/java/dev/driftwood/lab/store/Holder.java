@@ -24,14 +24,14 @@ record Holder(LabNode node) {
     List<File> files() {
         return childrenOf(node.dataDir().resolve("objects").toFile())
                 .flatMap(Holder::childrenOf)
-                .filter(file -> !file.getName().equals("scrubbed"))
+                .filter(file -> !file.getParent().endsWith("scrubbed"))
                 .toList();
     }
 
     /** The finished file that begins as {@code content} does. */
     Optional<File> fileOf(byte[] content) {
         return files().stream()
-                .filter(file -> file.getParent().contains("shard-"))
+                .filter(file -> file.getParent().contains("hash-"))
                 .filter(file -> matches(file, content, RECOGNISED_BYTES))
                 .findAny();
     }

@@ -2,13 +2,12 @@ package dev.driftwood.store.copy;
 
 import static dev.driftwood.store.peer.FileService.CHUNK_BYTES;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.wire.StoredFile;
 
 /** The unit in which files are fetched, shared between readers and cached. */
-record Chunk(ShardId shard, StoredFile file, int index) {
-    static Chunk at(ShardId shard, StoredFile file, long offset) {
-        return new Chunk(shard, file, (int) (offset / CHUNK_BYTES));
+record Chunk(StoredFile file, int index) {
+    static Chunk at(StoredFile file, long offset) {
+        return new Chunk(file, (int) (offset / CHUNK_BYTES));
     }
 
     long start() {

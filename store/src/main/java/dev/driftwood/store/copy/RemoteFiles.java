@@ -6,7 +6,6 @@ import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.meter.Count;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.Puller;
@@ -76,14 +75,14 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         tidying.start();
     }
 
-    public boolean hasCopyAt(ShardId shard, StoredFile file, long offset) {
-        return isCopied(Chunk.at(shard, file, offset));
+    public boolean hasCopyAt(StoredFile file, long offset) {
+        return isCopied(Chunk.at(file, offset));
     }
 
     /** Begins to fetch every chunk that the range touches, as far as the budget goes. Never blocks. */
-    public void readAhead(ShardId shard, StoredFile file, long from, long to) {
+    public void readAhead(StoredFile file, long from, long to) {
         for (long at = from; at < Math.min(to, file.getSize()); ) {
-            Chunk chunk = Chunk.at(shard, file, at);
+            Chunk chunk = Chunk.at(file, at);
             if (!isCopied(chunk) && !fetchAhead(chunk)) {
                 return;
             }
@@ -92,18 +91,16 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     }
 
     /** Fills {@code into} from within one chunk. Returns false, having added nothing, if no node gave the bytes. */
-    public boolean read(ShardId shard, StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
+    public boolean read(StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
         int length = into.remaining();
-        Chunk chunk = Chunk.at(shard, file, offset);
+        Chunk chunk = Chunk.at(file, offset);
         Optional<Copy> copy = copies.noteRead(file, offset, length);
         if (copy.isPresent() && copy.get().read(chunk, offset, into)) {
             fromCopy.increment(length);
             return true;
         }
         boolean done = (copy.isEmpty() && !fetches.containsKey(chunk))
-                ? puller.pull(shard, file, offset, length, deadline)
-                        .map(into::put)
-                        .isPresent()
+                ? puller.pull(file, offset, length, deadline).map(into::put).isPresent()
                 : readShared(chunk, offset, into, deadline);
         fromPeer.increment(done ? length : 0);
         return done;
@@ -112,7 +109,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     /** Fetches on behalf of a node downstream. Only from nearer the holders, so that no two wait for each other. */
     @Override
     public boolean serve(PullRange range, ByteBuffer into, Deadline deadline) {
-        Chunk chunk = Chunk.at(new ShardId(range.getShard()), range.getFile(), range.getOffset());
+        Chunk chunk = Chunk.at(range.getFile(), range.getOffset());
         if (copies.of(chunk.file()).isEmpty() || range.getOffset() + range.getLength() > chunk.end()) {
             return false;
         }
@@ -185,7 +182,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         Deadline deadline = Deadline.after(FETCH_PATIENCE);
         return copies.of(chunk.file())
                 .flatMap(copy -> justCopied(copy, chunk).or(() -> fromUpstream(copy, chunk, deadline)))
-                .or(() -> puller.pull(chunk.shard(), chunk.file(), chunk.start(), chunk.length(), deadline));
+                .or(() -> puller.pull(chunk.file(), chunk.start(), chunk.length(), deadline));
     }
 
     /** An earlier fetch may have ended between a reader's look at the copy and its look at the fetches. */
@@ -202,7 +199,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         if (upstream.getNode().isEmpty()) {
             return Optional.empty();
         }
-        PullRange.Builder range = Puller.range(chunk.shard(), chunk.file(), chunk.start(), chunk.length());
+        PullRange.Builder range = Puller.range(chunk.file(), chunk.start(), chunk.length());
         Optional<ByteBuffer> content = puller.pullCopy(
                 NodeId.parse(upstream.getNode()),
                 range.setDepth(upstream.getDepth()).build(),
@@ -214,7 +211,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     }
 
     private Upstream upstreamOf(Copy copy, Chunk chunk) {
-        return copy.upstream(() -> tracker.join(chunk.shard(), chunk.file().getTicket()));
+        return copy.upstream(() -> tracker.join(chunk.file().getTicket()));
     }
 
     private boolean keep(Chunk chunk, ByteBuffer content) {

@@ -6,6 +6,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.ShardId;
@@ -52,14 +53,13 @@ public final class Tracker {
         transport.serve(JOIN, (request, caller) -> place(request, caller.node()));
     }
 
-    Upstream join(ShardId shard, Ticket file) {
-        List<NodeId> holders = new ArrayList<>(maps.current().holders(shard));
+    Upstream join(Ticket file) {
+        List<NodeId> holders = new ArrayList<>(maps.current().holders(shardOf(file)));
         if (holders.isEmpty()) {
             return Upstream.getDefaultInstance();
         }
         Collections.rotate(holders, Math.floorMod(file.getNonce(), holders.size()));
-        JoinCopiers request =
-                JoinCopiers.newBuilder().setShard(shard.value()).setTicket(file).build();
+        JoinCopiers request = JoinCopiers.newBuilder().setTicket(file).build();
         try {
             return transport.call(liveness.suspectsLast(holders).getFirst(), JOIN, request, Deadline.after(PATIENCE));
         } catch (CallFailed _) {
@@ -72,8 +72,12 @@ public final class Tracker {
         return trees.get(request.getTicket(), _ -> new CopyTree())
                 .join(
                         newcomer,
-                        map.holders(new ShardId(request.getShard())),
+                        map.holders(shardOf(request.getTicket())),
                         node -> map.member(node).map(Member::rack).orElse(""),
                         node -> !liveness.isSuspect(node));
+    }
+
+    private ShardId shardOf(Ticket file) {
+        return maps.current().shardFor(new KeyHash(file.getKeyHash()));
     }
 }

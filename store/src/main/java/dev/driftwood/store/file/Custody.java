@@ -1,50 +1,62 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * Lets a node drop the files of a shard that it no longer holds, without racing its own return to that shard.
+ * Lets a node drop the files of keys that it no longer holds, without racing its own return to their shard.
  *
- * <p><b>Why it is safe.</b> The collector first {@linkplain #doubt doubts} the folder, then learns from the shard that
- * this node is not a member, and then {@linkplain #drop drops} the folder if the same doubt still stands. Whoever is
- * about to vouch for a file {@linkplain #claim claims} the folder first, which they do only for a roster that already
- * names this node. So a claim either precedes the doubt, and the collector sees that roster or a later one; or ends the
- * doubt; or follows the drop, and finds the files gone.
+ * <p><b>Why it is safe.</b> The collector first {@linkplain #doubt doubts} a range of hashes, then learns from the shard
+ * that has them that this node is not a member, and then {@linkplain #drop drops} each file while the same doubt still
+ * stands. Whoever is about to vouch for a file {@linkplain #claim claims} its hash first, which they do only for a roster
+ * that already names this node. So a claim either precedes the doubt, and the collector sees that roster or a later one,
+ * which a split hands down; or ends the doubt; or follows the drop, and finds the file gone.
  */
 public final class Custody {
     private final Shelf shelf;
-    private final Map<ShardId, Doubt> doubts = new HashMap<>();
+    private final Map<HashRange, Doubt> doubts = new HashMap<>();
 
-    public record Doubt(long sinceNanos) {}
+    public record Doubt(HashRange range, long sinceNanos) {}
 
     public Custody(Shelf shelf) {
         this.shelf = shelf;
     }
 
-    public synchronized void claim(ShardId shard) {
-        doubts.remove(shard);
+    public void claim(Ticket file) {
+        claim(new HashRange(file.getKeyHash(), file.getKeyHash()));
+    }
+
+    public synchronized void claim(HashRange range) {
+        doubts.keySet().removeIf(range::overlaps);
     }
 
     /** The doubt that stands, or else a new one. */
-    public synchronized Doubt doubt(ShardId shard) {
-        return doubts.computeIfAbsent(shard, _ -> new Doubt(System.nanoTime()));
+    public synchronized Doubt doubt(HashRange range) {
+        return doubts.computeIfAbsent(range, _ -> new Doubt(range, System.nanoTime()));
     }
 
-    /** @return whether the folder was deleted */
-    public boolean drop(ShardId shard, Doubt doubt) throws IOException {
-        Optional<Path> detached = detach(shard, doubt);
+    /** Ends every other doubt. */
+    public synchronized void doubtOnly(Set<HashRange> ranges) {
+        doubts.keySet().retainAll(ranges);
+    }
+
+    /** Returns whether the file, which must be in the doubted range, was deleted. */
+    public boolean drop(Ticket file, Doubt doubt) throws IOException {
+        Optional<Path> detached = detach(file, doubt);
         if (detached.isPresent()) {
-            Shelf.deleteTree(detached.get());
+            Files.delete(detached.get());
         }
         return detached.isPresent();
     }
 
-    private synchronized Optional<Path> detach(ShardId shard, Doubt doubt) throws IOException {
-        return doubts.remove(shard, doubt) ? Optional.of(shelf.detach(shard)) : Optional.empty();
+    private synchronized Optional<Path> detach(Ticket file, Doubt doubt) throws IOException {
+        return doubt.equals(doubts.get(doubt.range())) ? Optional.of(shelf.detach(file)) : Optional.empty();
     }
 }

@@ -1,6 +1,5 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 
@@ -8,5 +7,5 @@ import java.io.IOException;
 @FunctionalInterface
 public interface Losses {
     /** Never blocks. */
-    void report(ShardId shard, StoredFile file, IOException how);
+    void report(StoredFile file, IOException how);
 }

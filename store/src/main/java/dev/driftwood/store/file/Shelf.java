@@ -21,19 +21,20 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * This node's files. A file reaches its shard's folder only whole, checked and synced, and never changes there.
+ * This node's files. A file reaches its place only whole, checked and synced, and never changes there. That place
+ * depends on its key's hash and not on its shard, so a split moves no file.
  *
  * <pre>
- * shard-7/ISSUED-NONCE   a sealed file, named by its ticket in hex
- * incoming/ISSUED-NONCE  chunks that an uploader is pushing
- * copies/RANDOM          cached copies, which do not outlive the process
- * drafts/RANDOM          files that this process is writing, or deleting
+ * hash-7f/HASH-ISSUED-NONCE   a sealed file, named by its ticket in hex, under the first byte of that name
+ * incoming/HASH-ISSUED-NONCE  chunks that an uploader is pushing
+ * copies/RANDOM               cached copies, which do not outlive the process
+ * drafts/RANDOM               files that this process is writing, or deleting
+ * scrubbed/SHARD              the scrubber's bookmarks
  * </pre>
  *
  * The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
@@ -43,10 +44,9 @@ public final class Shelf {
     private static final long SYNC_EVERY_BYTES = 8 << 20;
 
     private static final int SEAL_LOCKS = 1024;
-    private static final int CHOICE_BATCH = 256;
-    private static final String SHARD_PREFIX = "shard-";
-    private static final Pattern SHARD_FOLDER = Pattern.compile(SHARD_PREFIX + "\\d{1,9}");
-    private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}");
+    private static final int BATCH = 256;
+    private static final String FOLDER_PREFIX = "hash-";
+    private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final Path root;
     private final Path incoming;
@@ -56,6 +56,10 @@ public final class Shelf {
     private final DiskPace pace = new DiskPace(System::nanoTime);
     private final List<ReentrantLock> sealLocks =
             Stream.generate(ReentrantLock::new).limit(SEAL_LOCKS).toList();
+
+    public interface Visitor {
+        void see(List<Ticket> files) throws IOException;
+    }
 
     public Shelf(Path root, long reserveBytes) throws IOException {
         this.root = root.toAbsolutePath();
@@ -75,13 +79,13 @@ public final class Shelf {
     }
 
     /** @throws NoSuchFileException if it is not here */
-    public CheckedFile open(ShardId shard, StoredFile file) throws IOException {
-        return new CheckedFile(pathOf(shard, file.getTicket()), file);
+    public CheckedFile open(StoredFile file) throws IOException {
+        return new CheckedFile(pathOf(file.getTicket()), file);
     }
 
     /** Whether the file is here at its full length. Its bytes are not read. */
-    public boolean has(ShardId shard, StoredFile file) {
-        return pathOf(shard, file.getTicket()).toFile().length() == FileFormat.lengthOnDisk(file.getSize());
+    public boolean has(StoredFile file) {
+        return pathOf(file.getTicket()).toFile().length() == FileFormat.lengthOnDisk(file.getSize());
     }
 
     public Draft draft() throws IOException {
@@ -108,39 +112,39 @@ public final class Shelf {
     }
 
     /** Makes the received chunks a durable file, unless a sound one is here already. */
-    public void seal(ShardId shard, StoredFile file) throws IOException {
-        install(shard, file, incoming.resolve(nameOf(file.getTicket())));
+    public void seal(StoredFile file) throws IOException {
+        install(file, incoming.resolve(nameOf(file.getTicket())));
     }
 
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
-    public void seal(ShardId shard, StoredFile file, Draft draft) throws IOException {
-        install(shard, file, Files.createLink(unusedPath(), draft.path()));
+    public void seal(StoredFile file, Draft draft) throws IOException {
+        install(file, Files.createLink(unusedPath(), draft.path()));
     }
 
     /** Whether the file is here and every byte of it passes. If so, it is also durable when this returns. */
-    public boolean confirm(ShardId shard, StoredFile file) {
-        Path path = pathOf(shard, file.getTicket());
+    public boolean confirm(StoredFile file) {
+        Path path = pathOf(file.getTicket());
         try {
             verify(path, file);
             // It may have been put here by a copy of the disk, or by a process that died before its last sync.
             sync(path);
-            syncFolders(shard);
+            syncFolders(file.getTicket());
             return true;
         } catch (IOException _) {
             return false;
         }
     }
 
-    private void install(ShardId shard, StoredFile file, Path source) throws IOException {
+    private void install(StoredFile file, Path source) throws IOException {
         ReentrantLock lock = sealLockOf(file.getTicket());
         lock.lock();
         try {
-            if (!confirm(shard, file)) {
+            if (!confirm(file)) {
                 verify(source, file);
                 sync(source);
-                Files.createDirectories(folderOf(shard));
-                Files.move(source, pathOf(shard, file.getTicket()), ATOMIC_MOVE);
-                syncFolders(shard);
+                Files.createDirectories(folderOf(file.getTicket()));
+                Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
+                syncFolders(file.getTicket());
             }
         } finally {
             lock.unlock();
@@ -148,18 +152,22 @@ public final class Shelf {
         }
     }
 
-    /** Deletes the shard's files that {@code choose} picks from each batch of them. Returns how many. */
-    public int deleteChosen(ShardId shard, UnaryOperator<List<Ticket>> choose) throws IOException {
-        int deleted = 0;
-        try (Stream<Path> paths = Files.list(folderOf(shard))) {
-            var batches = paths.flatMap(Shelf::ticketOf).gather(Gatherers.windowFixed(CHOICE_BATCH));
-            for (List<Ticket> batch : (Iterable<List<Ticket>>) batches::iterator) {
-                for (Ticket chosen : choose.apply(batch)) {
-                    deleted += Files.deleteIfExists(pathOf(shard, chosen)) ? 1 : 0;
+    /** Shows every sealed file, a batch at a time. The hashes in one batch are close. */
+    public void visit(Visitor visitor) throws IOException {
+        try (var folders = Files.newDirectoryStream(root, FOLDER_PREFIX + "*")) {
+            for (Path folder : folders) {
+                try (Stream<Path> paths = Files.list(folder)) {
+                    var batches = paths.flatMap(Shelf::ticketOf).gather(Gatherers.windowFixed(BATCH));
+                    for (List<Ticket> batch : (Iterable<List<Ticket>>) batches::iterator) {
+                        visitor.see(batch);
+                    }
                 }
             }
         }
-        return deleted;
+    }
+
+    public boolean delete(Ticket file) throws IOException {
+        return Files.deleteIfExists(pathOf(file));
     }
 
     /** Deletes the chunks of uploads that have been silent for {@code idle}. One that wakes sends them again. */
@@ -178,21 +186,9 @@ public final class Shelf {
         }
     }
 
-    /** The shards that have a folder here. */
-    public List<ShardId> shards() throws IOException {
-        try (Stream<Path> folders = Files.list(root)) {
-            return folders.map(folder -> folder.getFileName().toString())
-                    .filter(SHARD_FOLDER.asMatchPredicate())
-                    .map(name -> new ShardId(Integer.parseInt(name.substring(SHARD_PREFIX.length()))))
-                    .toList();
-        }
-    }
-
-    /** Takes all of a shard's files away in one step. Pass the result to {@link #deleteTree}, which takes longer. */
-    Path detach(ShardId shard) throws IOException {
-        Path detached = Files.move(folderOf(shard), unusedPath(), ATOMIC_MOVE);
-        sync(root);
-        return detached;
+    /** Takes a file away at once, and returns where it now is. Deleting a large one takes longer. */
+    Path detach(Ticket file) throws IOException {
+        return Files.move(pathOf(file), unusedPath(), ATOMIC_MOVE);
     }
 
     /** The folder itself stays, since a member that has just retired may still be adding to it and deleting from it. */
@@ -201,7 +197,7 @@ public final class Shelf {
         return folder;
     }
 
-    static void deleteTree(Path path) throws IOException {
+    private static void deleteTree(Path path) throws IOException {
         if (Files.isDirectory(path)) {
             deleteChildren(path);
         }
@@ -218,12 +214,16 @@ public final class Shelf {
         }
     }
 
-    public Path folderOf(ShardId shard) {
-        return root.resolve(SHARD_PREFIX + shard.value());
+    public Path bookmarkOf(ShardId shard) throws IOException {
+        return Files.createDirectories(root.resolve("scrubbed")).resolve(Integer.toString(shard.value()));
     }
 
-    private Path pathOf(ShardId shard, Ticket ticket) {
-        return folderOf(shard).resolve(nameOf(ticket));
+    private Path folderOf(Ticket ticket) {
+        return root.resolve(FOLDER_PREFIX + HexFormat.of().toHexDigits((byte) (ticket.getKeyHash() >> 56)));
+    }
+
+    private Path pathOf(Ticket ticket) {
+        return folderOf(ticket).resolve(nameOf(ticket));
     }
 
     private Path unusedPath() {
@@ -234,14 +234,15 @@ public final class Shelf {
         return sealLocks.get(Math.floorMod(ticket.getNonce(), SEAL_LOCKS));
     }
 
-    private void syncFolders(ShardId shard) throws IOException {
-        sync(folderOf(shard));
+    private void syncFolders(Ticket file) throws IOException {
+        sync(folderOf(file));
         sync(root);
     }
 
     private static String nameOf(Ticket ticket) {
-        return HexFormat.of().toHexDigits(ticket.getIssuedAt()) + "-"
-                + HexFormat.of().toHexDigits(ticket.getNonce());
+        HexFormat hex = HexFormat.of();
+        return hex.toHexDigits(ticket.getKeyHash()) + "-" + hex.toHexDigits(ticket.getIssuedAt()) + "-"
+                + hex.toHexDigits(ticket.getNonce());
     }
 
     /** Empty for any other file. */
@@ -249,8 +250,9 @@ public final class Shelf {
         return Stream.of(path.getFileName().toString())
                 .filter(FILE_NAME.asMatchPredicate())
                 .map(hex -> Ticket.newBuilder()
-                        .setIssuedAt(HexFormat.fromHexDigitsToLong(hex, 0, 16))
-                        .setNonce(HexFormat.fromHexDigitsToLong(hex, 17, 33))
+                        .setKeyHash(HexFormat.fromHexDigitsToLong(hex, 0, 16))
+                        .setIssuedAt(HexFormat.fromHexDigitsToLong(hex, 17, 33))
+                        .setNonce(HexFormat.fromHexDigitsToLong(hex, 34, 50))
                         .build());
     }
 

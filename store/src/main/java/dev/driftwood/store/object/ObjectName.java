@@ -2,6 +2,7 @@ package dev.driftwood.store.object;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.driftwood.cluster.map.KeyHash;
 import java.util.regex.Pattern;
 
 /** An object's name, written {@code BUCKET/KEY}. A name that breaks S3's rules is an {@link InvalidNameException}. */
@@ -60,6 +61,11 @@ public record ObjectName(String bucket, String key) {
             throw new InvalidNameException(
                     InvalidNameException.Fault.KEY_TOO_LONG, "a key has at most " + MAX_KEY_BYTES + " bytes of UTF-8");
         }
+    }
+
+    /** Decides the object's shard. */
+    public KeyHash hash() {
+        return KeyHash.of(toString());
     }
 
     @Override

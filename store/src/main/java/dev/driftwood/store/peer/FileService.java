@@ -2,7 +2,6 @@ package dev.driftwood.store.peer;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Caller;
 import dev.driftwood.cluster.transport.Lane;
@@ -92,13 +91,12 @@ public final class FileService {
     }
 
     private Status seal(SealFile request) {
-        ShardId shard = new ShardId(request.getShard());
-        custody.claim(shard);
+        custody.claim(request.getFile().getTicket());
         try {
-            shelf.seal(shard, request.getFile());
+            shelf.seal(request.getFile());
             return Status.DONE;
         } catch (IOException failure) {
-            log.info("An upload to {} must be sent again: {}", shard, failure.toString());
+            log.info("An upload must be sent again: {}", failure.toString());
             return Status.NO_SOUND_COPY;
         }
     }
@@ -139,14 +137,14 @@ public final class FileService {
         if (range.getDepth() != 0) {
             return copies.serve(range, into, deadline) ? Status.DONE : Status.NO_SOUND_COPY;
         }
-        ShardId shard = new ShardId(range.getShard());
+
         long offset = range.getOffset();
         int length = range.getLength();
-        try (CheckedFile file = shelf.open(shard, range.getFile())) {
+        try (CheckedFile file = shelf.open(range.getFile())) {
             DiskPace.Exemption exempt = () -> range.getInsist() || file.isInPageCache(offset, length);
             return shelf.pace().tryRead(exempt, () -> file.read(offset, into)) ? Status.DONE : Status.SLOW_DISK;
         } catch (IOException failure) {
-            losses.report(shard, range.getFile(), failure);
+            losses.report(range.getFile(), failure);
             return Status.NO_SOUND_COPY;
         }
     }

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.liveness.Link;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.ShardId;
@@ -75,19 +76,15 @@ public final class Puller {
         this.pulled = Count.PULLED.in(meters);
     }
 
-    public static PullRange.Builder range(ShardId shard, StoredFile file, long offset, int length) {
-        return PullRange.newBuilder()
-                .setShard(shard.value())
-                .setFile(file)
-                .setOffset(offset)
-                .setLength(length);
+    public static PullRange.Builder range(StoredFile file, long offset, int length) {
+        return PullRange.newBuilder().setFile(file).setOffset(offset).setLength(length);
     }
 
     /** Asks each holder in turn, and those with slow disks once more at the end. Empty if none gave the bytes. */
-    public Optional<ByteBuffer> pull(ShardId shard, StoredFile file, long offset, int length, Deadline deadline) {
-        PullRange.Builder range = range(shard, file, offset, length);
+    public Optional<ByteBuffer> pull(StoredFile file, long offset, int length, Deadline deadline) {
+        PullRange.Builder range = range(file, offset, length);
         List<NodeId> slowDisks = new ArrayList<>();
-        for (Source source : sources(shard, file)) {
+        for (Source source : sources(file)) {
             Answer answer = askHolder(source.node(), range.build(), deadline);
             if (answer.bytes().isPresent()) {
                 return answer.bytes();
@@ -136,8 +133,9 @@ public final class Puller {
     }
 
     /** Equals are ordered by the file's nonce: one file stays in one page cache, and many files spread over all. */
-    private List<Source> sources(ShardId shard, StoredFile file) {
+    private List<Source> sources(StoredFile file) {
         ClusterMap map = maps.current();
+        ShardId shard = map.shardFor(new KeyHash(file.getTicket().getKeyHash()));
         Optional<String> rack = map.member(transport.self()).map(Member::rack);
         List<NodeId> voters = map.holders(shard);
         return map.group(shard).map(Group::hosts).orElse(List.of()).stream()

@@ -13,10 +13,12 @@ import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.Shard;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.shard.ShardView;
@@ -28,6 +30,7 @@ import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.ShardStatus;
+import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -41,38 +44,52 @@ public final class Shards {
     private final Groups groups;
     private final MapCache maps;
 
-    public record Status(long clock, Roster roster) {}
+    /** All three are of one state. */
+    public record Status(long clock, Roster roster, HashRange range) {}
 
     public Shards(Groups groups, MapCache maps) {
         this.groups = groups;
         this.maps = maps;
     }
 
-    public ShardId of(ObjectName name) {
-        return maps.current().shardFor(name.toString());
+    /** By this node's map, which may not have heard of a split. Good for guesses and messages: calls go by the hash. */
+    public ShardId of(KeyHash key) {
+        return maps.current().shardFor(key);
     }
 
-    public List<ShardId> all() {
-        return maps.current().shards().stream().map(Shard::id).toList();
+    public ShardId of(Ticket file) {
+        return of(new KeyHash(file.getKeyHash()));
     }
 
-    public Applied propose(ShardId shard, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        return parse(groups.propose(shard, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
+    public HashRange rangeAround(KeyHash key) {
+        return maps.current().rangeAround(key);
     }
 
-    public Located locate(ShardId shard, Locate locate, Deadline deadline) {
-        return query(shard, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+    public List<HashRange> ranges() {
+        ClusterMap map = maps.current();
+        return map.shards().stream()
+                .map(shard -> map.rangeAround(new KeyHash(shard.firstHash())))
+                .toList();
     }
 
-    public Scanned scan(ShardId shard, Scan scan, Deadline deadline) {
-        return query(shard, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+    public Applied propose(Recipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return parse(groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
     }
 
-    public Status status(ShardId shard, Deadline deadline) {
-        ShardStatus status = query(shard, Query.newBuilder().setStatus(true), ShardStatus.parser(), deadline);
+    public Located locate(KeyHash key, Locate locate, Deadline deadline) {
+        return query(key, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+    }
+
+    public Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
+        return query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+    }
+
+    public Status status(KeyHash key, Deadline deadline) {
+        ShardStatus status = query(key, Query.newBuilder().setStatus(true), ShardStatus.parser(), deadline);
         return new Status(
                 status.getClock(),
-                new Roster(status.getRosterIndex(), ids(status.getVotersList()), ids(status.getListenersList())));
+                new Roster(status.getRosterIndex(), ids(status.getVotersList()), ids(status.getListenersList())),
+                new HashRange(status.getFirstHash(), status.getLastHash()));
     }
 
     /** The shards that have a replica running on this node. */
@@ -93,6 +110,10 @@ public final class Shards {
         return groups.replica(shard).isPresent();
     }
 
+    public boolean isHere(KeyHash key) {
+        return isHere(of(key));
+    }
+
     public boolean isLedHere(ShardId shard) {
         return groups.replica(shard).map(Replica::isLeader).orElse(false);
     }
@@ -102,22 +123,23 @@ public final class Shards {
         return groups.replica(shard).flatMap(replica -> {
             try {
                 return Optional.of(replica.read(
-                        ObjectMachine.ID, (table, context) -> reader.apply(new ShardView(table), context)));
+                        ObjectMachine.ID,
+                        (table, context) -> reader.apply(new ShardView(table, context.range()), context)));
             } catch (NotApplied _) {
                 return Optional.empty();
             }
         });
     }
 
-    private <T> T query(ShardId shard, Query.Builder query, Parser<T> answers, Deadline deadline) {
+    private <T> T query(KeyHash key, Query.Builder query, Parser<T> answers, Deadline deadline) {
         ByteString encoded = query.build().toByteString();
         while (true) {
             try {
-                return parse(groups.query(shard, ObjectMachine.ID, encoded, deadline), answers);
+                return parse(groups.query(key, ObjectMachine.ID, encoded, deadline), answers);
             } catch (NotApplied failure) {
                 if (!deadline.pause(RETRY_PAUSE)) {
                     throw new StoreException.Unavailable(
-                            "no majority of " + shard + " answered in time: " + failure.getMessage(), failure);
+                            "no majority of " + of(key) + " answered in time: " + failure.getMessage(), failure);
                 }
             }
         }

@@ -2,7 +2,8 @@ package dev.driftwood.store.read;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -32,14 +33,14 @@ public final class Lister {
     /** The least entries seen so far. One more than the limit tells that there is another page. */
     private final NavigableMap<ByteString, Scanned.Entry> page = new TreeMap<>(ShardView.ORDER);
 
-    /** A linearizable scan of one shard. */
+    /** A linearizable scan of the shard that has the hash. */
     public interface Source {
-        Scanned scan(ShardId shard, Scan scan, Deadline deadline);
+        Scanned scan(KeyHash hash, Scan scan, Deadline deadline);
     }
 
-    private record Cursor(ShardId shard, ByteString after) {}
+    private record Cursor(HashRange range, ByteString after) {}
 
-    private record Reply(ShardId shard, Scanned scanned) {}
+    private record Reply(Cursor asked, Scanned scanned) {}
 
     private Lister(Source source, Listing.Request request) {
         this.source = source;
@@ -47,18 +48,20 @@ public final class Lister {
         this.bucketPrefix = request.bucket() + "/";
     }
 
-    public static Listing list(Source source, List<ShardId> shards, Listing.Request request, Deadline deadline) {
+    public static Listing list(Source source, List<HashRange> shards, Listing.Request request, Deadline deadline) {
         return request.limit() == 0
                 ? new Listing(List.of(), List.of(), Optional.empty())
                 : new Lister(source, request).gather(shards, deadline);
     }
 
-    private Listing gather(List<ShardId> shards, Deadline deadline) {
+    private Listing gather(List<HashRange> shards, Deadline deadline) {
         ByteString start = ByteString.copyFromUtf8(bucketPrefix + request.after());
         List<Cursor> open =
                 shards.stream().map(shard -> new Cursor(shard, start)).toList();
-        for (int share = 2 * request.limit() / shards.size() + SPARE_ENTRIES; !open.isEmpty(); share *= 2) {
-            open = ask(open, Math.min(share, request.limit() + 1), deadline).stream()
+        int share = 2 * request.limit() / shards.size() + SPARE_ENTRIES;
+        for (; !open.isEmpty(); share *= 2) {
+            share = Math.min(share, request.limit() + 1);
+            open = ask(open, share, deadline).stream()
                     .filter(this::mayAddToPage)
                     .toList();
         }
@@ -71,14 +74,24 @@ public final class Lister {
         cursors.stream()
                 .gather(Gatherers.mapConcurrent(
                         SHARDS_AT_ONCE,
-                        cursor ->
-                                new Reply(cursor.shard(), source.scan(cursor.shard(), scan(cursor, limit), deadline))))
+                        cursor -> new Reply(
+                                cursor,
+                                source.scan(new KeyHash(cursor.range().first()), scan(cursor, limit), deadline))))
                 .forEachOrdered(reply -> {
                     List<Scanned.Entry> entries = reply.scanned().getEntriesList();
                     entries.forEach(this::offer);
+                    HashRange asked = reply.asked().range();
+                    long last = Math.min(asked.last(), reply.scanned().getLastHash());
                     if (reply.scanned().getMore()) {
-                        unfinished.add(
-                                new Cursor(reply.shard(), entries.getLast().getName()));
+                        unfinished.add(new Cursor(
+                                new HashRange(asked.first(), last),
+                                entries.getLast().getName()));
+                    }
+                    // The shard has split since this node's map was made.
+                    if (last < asked.last()) {
+                        unfinished.add(new Cursor(
+                                new HashRange(last + 1, asked.last()),
+                                reply.asked().after()));
                     }
                 });
         return unfinished;

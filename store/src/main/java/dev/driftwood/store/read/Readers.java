@@ -1,6 +1,5 @@
 package dev.driftwood.store.read;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;
@@ -27,18 +26,16 @@ public record Readers(
     }
 
     public boolean hasHere(ObjectName name, long version, long offset) {
-        ShardId shard = shards.of(name);
-        return shards.isHere(shard)
+        return shards.isHere(name.hash())
                 || versions.remembered(new Versions.Pin(name, version))
                         .filter(layout -> layout.explains(offset))
-                        .filter(layout -> offset >= layout.size() || isCached(shard, layout.extentAt(offset), offset))
+                        .filter(layout -> offset >= layout.size() || isCached(layout.extentAt(offset), offset))
                         .isPresent();
     }
 
     /** Does nothing for a version that this node has neither opened nor read lately: finding it could block. */
     public void readAhead(ObjectName name, long version, long offset, long length) {
-        ShardId shard = shards.of(name);
-        if (shards.isHere(shard)) {
+        if (shards.isHere(name.hash())) {
             return;
         }
         List<Extent> extents = versions.remembered(new Versions.Pin(name, version))
@@ -47,12 +44,12 @@ public record Readers(
         for (Extent extent : extents) {
             if (extent.hasFile()) {
                 long from = offset - extent.getOffset();
-                remote.readAhead(shard, extent.getFile(), Math.max(0, from), from + length);
+                remote.readAhead(extent.getFile(), Math.max(0, from), from + length);
             }
         }
     }
 
-    private boolean isCached(ShardId shard, Extent extent, long offset) {
-        return !extent.hasFile() || remote.hasCopyAt(shard, extent.getFile(), offset - extent.getOffset());
+    private boolean isCached(Extent extent, long offset) {
+        return !extent.hasFile() || remote.hasCopyAt(extent.getFile(), offset - extent.getOffset());
     }
 }

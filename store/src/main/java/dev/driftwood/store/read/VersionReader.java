@@ -1,7 +1,7 @@
 package dev.driftwood.store.read;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.DiskPace;
 import dev.driftwood.store.object.StoreException;
@@ -26,7 +26,7 @@ final class VersionReader implements ObjectReader {
 
     private final Readers node;
     private final Versions.Pin pin;
-    private final ShardId shard;
+    private final KeyHash key;
     private @Nullable Layout layout;
     private @Nullable Opened opened;
     private long lastEnd = -1;
@@ -40,7 +40,7 @@ final class VersionReader implements ObjectReader {
     VersionReader(Readers node, Versions.Pin pin) {
         this.node = node;
         this.pin = pin;
-        this.shard = node.shards().of(pin.name());
+        this.key = pin.name().hash();
     }
 
     @Override
@@ -93,20 +93,19 @@ final class VersionReader implements ObjectReader {
                 readLocally(file, offset, length, insist, read).isEmpty();
                 insist = true) {
             // A holder that turns to others for one chunk will probably have the next.
-            if (!node.shards().isHere(shard)) {
+            if (!node.shards().isHere(key)) {
                 long wholeChunksEnd =
                         expectedEnd >= file.getSize() ? expectedEnd : expectedEnd - expectedEnd % STEP_BYTES;
-                node.remote()
-                        .readAhead(shard, file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
+                node.remote().readAhead(file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
             }
-            if (node.remote().read(shard, file, offset, into, deadline)) {
+            if (node.remote().read(file, offset, into, deadline)) {
                 return;
             }
             if (!deadline.pause(RETRY_PAUSE)) {
                 throw new StoreException.Unavailable("no holder of " + pin.name() + " gave a sound copy in time", null);
             }
             // Throws if the copies are missing because the version has been collected.
-            layout = node.versions().freshLayout(shard, pin, 0, deadline);
+            layout = node.versions().freshLayout(pin, 0, deadline);
         }
     }
 
@@ -116,10 +115,10 @@ final class VersionReader implements ObjectReader {
         try {
             if (opened == null || !opened.file().equals(file)) {
                 close();
-                if (!node.shards().isHere(shard)) {
+                if (!node.shards().isHere(key)) {
                     return Optional.empty();
                 }
-                opened = new Opened(file, node.shelf().open(shard, file));
+                opened = new Opened(file, node.shelf().open(file));
             }
             CheckedFile bytes = opened.bytes();
             DiskPace.Exemption exempt = () -> insist || bytes.isInPageCache(offset, length);
@@ -129,7 +128,7 @@ final class VersionReader implements ObjectReader {
             node.readHere().increment(length);
             return Optional.of(bytes);
         } catch (IOException failure) {
-            node.losses().report(shard, file, failure);
+            node.losses().report(file, failure);
             close();
             return Optional.empty();
         }
@@ -140,7 +139,7 @@ final class VersionReader implements ObjectReader {
             throw new IllegalArgumentException("negative offset: " + offset);
         }
         if (layout == null || !layout.explains(offset)) {
-            layout = node.versions().layout(shard, pin, offset, deadline);
+            layout = node.versions().layout(pin, offset, deadline);
         }
         return layout;
     }

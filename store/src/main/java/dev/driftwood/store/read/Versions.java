@@ -3,7 +3,6 @@ package dev.driftwood.store.read;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -44,7 +43,7 @@ public final class Versions {
     }
 
     public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
-        Located located = shards.locate(shards.of(name), request(new Pin(name, 0), 0), deadline);
+        Located located = shards.locate(name.hash(), request(new Pin(name, 0), 0), deadline);
         if (!located.hasVersion()) {
             return Optional.empty();
         }
@@ -56,20 +55,20 @@ public final class Versions {
         return Optional.ofNullable(layouts.getIfPresent(pin));
     }
 
-    Layout layout(ShardId shard, Pin pin, long offset, Deadline deadline) {
+    Layout layout(Pin pin, long offset, Deadline deadline) {
         Layout known = layouts.getIfPresent(pin);
         if (known != null && known.explains(offset)) {
             return known;
         }
-        return shards.readHere(shard, (view, _) -> view.locate(request(pin, offset)))
+        return shards.readHere(shards.of(pin.name().hash()), (view, _) -> view.locate(request(pin, offset)))
                 .filter(Located::hasVersion)
                 .map(located -> remember(pin, located))
-                .orElseGet(() -> freshLayout(shard, pin, offset, deadline));
+                .orElseGet(() -> freshLayout(pin, offset, deadline));
     }
 
     /** Only the shard can say that a version is gone: a replica that lacks it may just be behind. */
-    Layout freshLayout(ShardId shard, Pin pin, long offset, Deadline deadline) {
-        Located located = shards.locate(shard, request(pin, offset), deadline);
+    Layout freshLayout(Pin pin, long offset, Deadline deadline) {
+        Located located = shards.locate(pin.name().hash(), request(pin, offset), deadline);
         if (!located.hasVersion()) {
             layouts.invalidate(pin);
             throw new StoreException.VersionGone(pin.name(), pin.version());

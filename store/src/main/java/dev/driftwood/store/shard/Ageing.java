@@ -2,10 +2,14 @@ package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Table;
+import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.wire.Expiry;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Tick;
+import dev.driftwood.store.wire.Version;
 import java.time.Duration;
 import java.util.Map;
 
@@ -19,9 +23,11 @@ final class Ageing {
 
     private final Table table;
     private final ShardState.Builder state;
+    private final HashRange range;
     private int rowsLeft = MAX_ROWS_PER_TICK;
 
-    Ageing(Table table, ShardState.Builder state) {
+    Ageing(Table table, ShardState.Builder state, HashRange range) {
+        this.range = range;
         this.table = table;
         this.state = state;
     }
@@ -41,7 +47,36 @@ final class Ageing {
         });
         forgetRetiredTickets();
         collectSince(now - tick.getKeepReplacedMillis());
+        dropStrays();
         return rowsLeft == 0;
+    }
+
+    /** Drops the keys that a split gave to the other half. Their chains go as those of deleted keys do. */
+    private void dropStrays() {
+        if (state.getStraysFrom().isEmpty()) {
+            return;
+        }
+        for (var row : table.scan(state.getStraysFrom(), TableView.endOf(Keys.HEADS))) {
+            if (!spend()) {
+                state.setStraysFrom(row.key());
+                return;
+            }
+            ByteString name = row.key().substring(Keys.HEADS.size());
+            if (!range.contains(KeyHash.of(name.toByteArray()))) {
+                table.delete(row.key());
+                long chain = Rows.parse(row.value(), Version.parser()).getChain();
+                enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
+            }
+        }
+        state.clearStraysFrom();
+    }
+
+    /** Has something of a key's collected once it is old enough. */
+    static void enqueue(Table table, ShardState.Builder state, ByteString name, Expiry.Builder what) {
+        state.setLastSerial(state.getLastSerial() + 1);
+        table.put(
+                Keys.expiry(state.getLastSerial()),
+                what.setNameBytes(name).setSince(state.getClock()).build().toByteString());
     }
 
     private void forgetRetiredTickets() {

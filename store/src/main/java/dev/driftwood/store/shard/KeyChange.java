@@ -176,9 +176,7 @@ final class KeyChange {
     }
 
     private void expire(Expiry.Builder what) {
-        table.put(
-                Keys.expiry(takeSerial()),
-                what.setNameBytes(name).setSince(state.getClock()).build().toByteString());
+        Ageing.enqueue(table, state, name, what);
     }
 
     private long takeSerial() {

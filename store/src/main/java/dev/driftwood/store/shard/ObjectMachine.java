@@ -33,6 +33,10 @@ import java.util.Optional;
  * refused if the log has retired either. A replica deletes a file only if, in one state of this machine, its ticket is
  * retired and no version names it; no later state can then name it, however slow its writer is.
  *
+ * <p><b>Why a split is safe.</b> Each half keeps the whole table: the clock, the floor of versions, and every remembered
+ * result and mark. So for its own keys it is the same machine as before. The other half's keys are never asked for, are
+ * left out of scans, and are collected by later ticks.
+ *
  * <p>Age is measured on the shard's own clock, which only ticks in the log move, so every replica agrees on it and no
  * wall clock can retire anything early.
  */
@@ -57,7 +61,8 @@ public final class ObjectMachine implements Machine {
         Applied.Builder applied = switch (command.getKindCase()) {
             case WRITE -> write(command.getWrite(), table, state, context.roster());
             case SETTLE -> settle(command.getSettle().getNumbered(), table);
-            case TICK -> Applied.newBuilder().setMore(new Ageing(table, state).tick(command.getTick()));
+            case TICK ->
+                Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: upgrade");
         };
@@ -71,13 +76,20 @@ public final class ObjectMachine implements Machine {
     @Override
     public ByteString query(ByteString encoded, TableView table, Context context) {
         Query query = Rows.parse(encoded, Query.parser());
-        ShardView view = new ShardView(table);
+        ShardView view = new ShardView(table, context.range());
         return switch (query.getKindCase()) {
             case LOCATE -> view.locate(query.getLocate()).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
-            case STATUS -> status(view, context.roster()).toByteString();
+            case STATUS -> status(view, context).toByteString();
             case KIND_NOT_SET -> throw new IllegalArgumentException("a query from a newer version");
         };
+    }
+
+    @Override
+    public void narrow(Table table, Context context) {
+        table.put(
+                Keys.STATE,
+                Rows.state(table).toBuilder().setStraysFrom(Keys.HEADS).build().toByteString());
     }
 
     private static Applied.Builder write(Write write, Table table, ShardState.Builder state, Roster roster) {
@@ -141,9 +153,13 @@ public final class ObjectMachine implements Machine {
         return Applied.newBuilder();
     }
 
-    private static ShardStatus status(ShardView view, Roster roster) {
-        ShardStatus.Builder status =
-                ShardStatus.newBuilder().setClock(view.state().getClock()).setRosterIndex(roster.index());
+    private static ShardStatus status(ShardView view, Context context) {
+        Roster roster = context.roster();
+        ShardStatus.Builder status = ShardStatus.newBuilder()
+                .setClock(view.state().getClock())
+                .setRosterIndex(roster.index())
+                .setFirstHash(context.range().first())
+                .setLastHash(context.range().last());
         roster.voters().forEach(voter -> status.addVoters(voter.toString()));
         roster.listeners().forEach(listener -> status.addListeners(listener.toString()));
         return status.build();

@@ -2,6 +2,8 @@ package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
@@ -25,12 +27,15 @@ public final class ShardView {
     private static final int LOCATED_BYTES = 64 << 10;
 
     private final TableView table;
+    private final HashRange range;
 
     /** @param serial rises in the order in which files were committed */
     public record Arrival(long serial, StoredFile file) {}
 
-    public ShardView(TableView table) {
+    /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
+    public ShardView(TableView table, HashRange range) {
         this.table = table;
+        this.range = range;
     }
 
     public ShardState state() {
@@ -83,7 +88,7 @@ public final class ShardView {
         ByteString after = request.getAfterBytes();
         ByteString end = Keys.head(prefix).concat(Keys.AFTER_TEXT);
         ByteString from = Keys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(Keys.LOWEST));
-        Scanned.Builder page = Scanned.newBuilder();
+        Scanned.Builder page = Scanned.newBuilder().setLastHash(range.last());
         while (ORDER.compare(from, end) < 0) {
             from = scanToNextRollUp(request, from, end, page);
         }
@@ -94,6 +99,9 @@ public final class ShardView {
     private ByteString scanToNextRollUp(Scan request, ByteString from, ByteString end, Scanned.Builder page) {
         for (var row : table.scan(from, end)) {
             ByteString name = row.key().substring(Keys.HEADS.size());
+            if (!range.contains(KeyHash.of(name.toByteArray()))) {
+                continue;
+            }
             Optional<ByteString> common = commonPrefix(name, request);
             if (ORDER.compare(common.orElse(name), request.getAfterBytes()) > 0) {
                 if (page.getEntriesCount() == request.getLimit()) {
@@ -128,7 +136,10 @@ public final class ShardView {
     public List<Arrival> arrivals(long after, int limit) {
         List<Arrival> arrivals = new ArrayList<>();
         for (var row : table.scan(Keys.arrival(after + 1), Keys.arrival(Long.MAX_VALUE))) {
-            arrivals.add(new Arrival(Keys.lastNumber(row.key()), Rows.parse(row.value(), StoredFile.parser())));
+            StoredFile file = Rows.parse(row.value(), StoredFile.parser());
+            if (isOwn(file.getTicket())) {
+                arrivals.add(new Arrival(Keys.lastNumber(row.key()), file));
+            }
             if (arrivals.size() == limit) {
                 break;
             }
@@ -138,11 +149,18 @@ public final class ShardView {
 
     /** Whether a version that is still kept reads from this file. */
     public boolean names(Ticket file) {
-        return table.get(Keys.file(file)).isPresent();
+        return isOwn(file) && table.get(Keys.file(file)).isPresent();
     }
 
-    /** Whether no version reads from this file, in this state or in any later one. */
-    public boolean isGarbage(Ticket file) {
-        return file.getIssuedAt() < state().getTicketsRetiredBefore() && !names(file);
+    /** The files that no version reads from, in this state or in any later one, of this shard or of a half of it. */
+    public List<Ticket> garbageAmong(List<Ticket> files) {
+        long retired = state().getTicketsRetiredBefore();
+        return files.stream()
+                .filter(file -> isOwn(file) && file.getIssuedAt() < retired && !names(file))
+                .toList();
+    }
+
+    private boolean isOwn(Ticket file) {
+        return range.contains(new KeyHash(file.getKeyHash()));
     }
 }

@@ -1,7 +1,6 @@
 package dev.driftwood.store.upkeep;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.file.BlockSums;
 import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.Draft;
@@ -38,8 +37,8 @@ final class Fetcher {
     }
 
     /** @throws IOException if the file is still missing or damaged */
-    void fetch(ShardId shard, StoredFile file) throws IOException, InterruptedException {
-        if (shelf.confirm(shard, file)) {
+    void fetch(StoredFile file) throws IOException, InterruptedException {
+        if (shelf.confirm(file)) {
             return;
         }
         shelf.space().demand(file.getSize());
@@ -48,24 +47,24 @@ final class Fetcher {
         try (Draft draft = shelf.draft()) {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int length = (int) Math.min(chunk.capacity(), file.getSize() - at);
-                if (!salvage(shard, file, at, chunk.clear().limit(length))) {
-                    pull(shard, file, at, chunk);
+                if (!salvage(file, at, chunk.clear().limit(length))) {
+                    pull(file, at, chunk);
                 }
                 sums.add(chunk.flip());
                 draft.append(chunk);
                 draft.syncIfDue(at, length);
             }
             draft.append(sums.trailer());
-            shelf.seal(shard, file, draft);
+            shelf.seal(file, draft);
         }
         files.increment();
     }
 
-    private boolean salvage(ShardId shard, StoredFile file, long offset, ByteBuffer into) {
-        if (!shelf.has(shard, file)) {
+    private boolean salvage(StoredFile file, long offset, ByteBuffer into) {
+        if (!shelf.has(file)) {
             return false;
         }
-        try (CheckedFile damaged = shelf.open(shard, file)) {
+        try (CheckedFile damaged = shelf.open(file)) {
             damaged.read(offset, into);
             return true;
         } catch (IOException _) {
@@ -73,11 +72,10 @@ final class Fetcher {
         }
     }
 
-    private void pull(ShardId shard, StoredFile file, long offset, ByteBuffer into)
-            throws IOException, InterruptedException {
+    private void pull(StoredFile file, long offset, ByteBuffer into) throws IOException, InterruptedException {
         int length = into.remaining();
         throttle.take(length);
-        into.put(puller.pull(shard, file, offset, length, Deadline.after(CHUNK_PATIENCE))
+        into.put(puller.pull(file, offset, length, Deadline.after(CHUNK_PATIENCE))
                 .orElseThrow(() -> new IOException("no other holder gave a sound copy of the bytes at " + offset)));
         bytes.increment(length);
     }

@@ -2,6 +2,7 @@ package dev.driftwood.store.upkeep;
 
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
@@ -49,7 +50,7 @@ final class Restock implements Chore.Round {
         static final Probation NONE = new Probation(Long.MIN_VALUE, 0);
     }
 
-    private record Sight(Roster roster, long lastSerial, List<Arrival> next) {}
+    private record Sight(Roster roster, HashRange range, long lastSerial, List<Arrival> next) {}
 
     Restock(Upkeep.Node node, Fetcher fetcher, ShardId shard) {
         this.node = node;
@@ -83,8 +84,11 @@ final class Restock implements Chore.Round {
         Optional<Sight> sight = node.shards()
                 .readHere(
                         shard,
-                        (view, context) ->
-                                new Sight(context.roster(), view.state().getLastSerial(), view.arrivals(cursor, BATCH)))
+                        (view, context) -> new Sight(
+                                context.roster(),
+                                context.range(),
+                                view.state().getLastSerial(),
+                                view.arrivals(cursor, BATCH)))
                 .filter(seen -> seen.roster().names(node.self()));
         if (sight.isEmpty()) {
             return false;
@@ -92,7 +96,7 @@ final class Restock implements Chore.Round {
         Roster roster = sight.get().roster();
         boolean newcomer = roster.listeners().contains(node.self());
         if (newcomer && probation.rosterIndex() != roster.index()) {
-            node.custody().claim(shard);
+            node.custody().claim(sight.get().range());
             probation = new Probation(roster.index(), sight.get().lastSerial());
             cursor = 0;
             return true;
@@ -111,7 +115,7 @@ final class Restock implements Chore.Round {
     private void walk(Sight sight, boolean newcomer) {
         for (Arrival arrival : sight.next()) {
             StoredFile file = arrival.file();
-            if (!(newcomer ? node.shelf().confirm(shard, file) : node.shelf().has(shard, file))) {
+            if (!(newcomer ? node.shelf().confirm(file) : node.shelf().has(file))) {
                 want(arrival);
             }
         }
@@ -127,7 +131,7 @@ final class Restock implements Chore.Round {
         for (StoredFile file : nextWanted()) {
             try {
                 if (!node.shelf().isArriving(file.getTicket(), PUSH_SILENCE)
-                        || node.shelf().has(shard, file)) {
+                        || node.shelf().has(file)) {
                     fetchIfNamed(file);
                     progress = true;
                 }
@@ -147,7 +151,7 @@ final class Restock implements Chore.Round {
                 .readHere(shard, (view, _) -> view.names(file.getTicket()))
                 .orElseThrow(() -> new IOException("the replica is not running"));
         if (named) {
-            fetcher.fetch(shard, file);
+            fetcher.fetch(file);
         }
         forget(file);
     }

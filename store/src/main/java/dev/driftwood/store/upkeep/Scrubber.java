@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * Reads every file on the node in turn, slowly, so that damage is found while other copies are still sound.
  *
- * <p>A pass over a full disk takes days and a node may restart hourly, so each shard's folder has a bookmark: the serial
+ * <p>A pass over a full disk takes days and a node may restart hourly, so each shard has a bookmark: the serial
  * of the last file read as 8 big-endian bytes, or 0 between passes. Losing it only repeats work.
  */
 final class Scrubber implements Chore.Round {
@@ -51,7 +51,7 @@ final class Scrubber implements Chore.Round {
 
     /** Returns whether the shard's pass has further to go. */
     private boolean takeTurn(ShardId shard) throws IOException, InterruptedException {
-        Path bookmark = node.shelf().folderOf(shard).resolve("scrubbed");
+        Path bookmark = node.shelf().bookmarkOf(shard);
         long after = bookmark.toFile().length() == Long.BYTES
                 ? ByteBuffer.wrap(Files.readAllBytes(bookmark)).getLong()
                 : 0;
@@ -64,16 +64,16 @@ final class Scrubber implements Chore.Round {
                 .readHere(shard, (view, _) -> view.arrivals(after, FILES_PER_TURN))
                 .orElse(List.of());
         for (Arrival arrival : files) {
-            scrub(shard, arrival.file());
+            scrub(arrival.file());
         }
         long next = files.size() < FILES_PER_TURN ? 0 : files.getLast().serial();
-        Files.createDirectories(node.shelf().folderOf(shard));
+
         Files.write(bookmark, ByteBuffer.allocate(Long.BYTES).putLong(next).array());
         return next != 0;
     }
 
-    private void scrub(ShardId shard, StoredFile file) throws InterruptedException {
-        try (CheckedFile checked = node.shelf().open(shard, file)) {
+    private void scrub(StoredFile file) throws InterruptedException {
+        try (CheckedFile checked = node.shelf().open(file)) {
             checked.verifyFooter();
             for (long at = 0; at < file.getSize(); at += STEP_BYTES) {
                 long length = Math.min(STEP_BYTES, file.getSize() - at);
@@ -82,7 +82,7 @@ final class Scrubber implements Chore.Round {
                 bytes.increment((double) length);
             }
         } catch (IOException failure) {
-            losses.report(shard, file, failure);
+            losses.report(file, failure);
         }
     }
 }

@@ -1,17 +1,24 @@
 package dev.driftwood.store.upkeep;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.Custody;
 import dev.driftwood.store.meter.Count;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.Ticket;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +36,14 @@ final class Sweeper implements Chore.Round {
 
     private final Upkeep.Node node;
     private final Counter collected;
-    private long lookingNanos;
+
+    /** For each range that this pass has found files of but no replica: the hashes whose files may go, if any. */
+    private final Map<HashRange, Optional<Departure>> absent = new HashMap<>();
+
+    private long waitingNanos;
+
+    /** @param disowned the range of a shard that, after the doubt began, did not name this node */
+    private record Departure(Custody.Doubt doubt, HashRange disowned) {}
 
     Sweeper(Upkeep.Node node, MeterRegistry meters) {
         this.node = node;
@@ -38,52 +52,62 @@ final class Sweeper implements Chore.Round {
 
     @Override
     public void run() throws IOException, InterruptedException {
-        lookingNanos = 0;
+        long start = System.nanoTime();
+        waitingNanos = 0;
+        absent.clear();
         node.shelf().dropStalledChunks(Clockwork.periodFor(node.settings()).multipliedBy(2));
-        for (ShardId shard : node.shelf().shards()) {
-            if (node.shards().isHere(shard)) {
-                node.custody().claim(shard);
-                collected.increment(node.shelf().deleteChosen(shard, files -> garbageAmong(shard, files)));
-            } else {
-                dropIfGone(shard);
+        node.shelf().visit(batch -> {
+            for (var part : batch.stream().collect(groupingBy(this::rangeOf)).entrySet()) {
+                sweep(part.getKey(), part.getValue());
             }
-        }
-        Thread.sleep(Duration.ofNanos(lookingNanos * REST_PER_WORK));
+        });
+        node.custody().doubtOnly(absent.keySet());
+        Thread.sleep(Duration.ofNanos((System.nanoTime() - start - waitingNanos) * REST_PER_WORK));
     }
 
-    private List<Ticket> garbageAmong(ShardId shard, List<Ticket> files) {
+    private void sweep(HashRange range, List<Ticket> files) throws IOException {
+        Optional<List<Ticket>> garbage =
+                node.shards().readHere(node.shards().of(files.getFirst()), (view, _) -> view.garbageAmong(files));
         long start = System.nanoTime();
-        List<Ticket> garbage = node.shards()
-                .readHere(
-                        shard,
-                        (view, _) -> files.stream().filter(view::isGarbage).toList())
-                .orElse(List.of());
-        lookingNanos += System.nanoTime() - start;
-        return garbage;
+        if (garbage.isPresent()) {
+            for (Ticket file : garbage.get()) {
+                collected.increment(node.shelf().delete(file) ? 1 : 0);
+            }
+        } else if (absent.computeIfAbsent(range, this::departureFrom).orElse(null)
+                instanceof Departure(var doubt, var disowned)) {
+            for (Ticket file : files) {
+                if (disowned.contains(new KeyHash(file.getKeyHash()))) {
+                    node.custody().drop(file, doubt);
+                }
+            }
+        }
+        waitingNanos += System.nanoTime() - start;
     }
 
     /** The files stay for a while, for readers with old maps and in case this node is asked back. */
-    private void dropIfGone(ShardId shard) throws IOException {
-        Custody.Doubt doubt = node.custody().doubt(shard);
+    private Optional<Departure> departureFrom(HashRange range) {
+        Custody.Doubt doubt = node.custody().doubt(range);
         if (System.nanoTime() - doubt.sinceNanos()
                 < node.settings().keepReplaced().toNanos()) {
-            return;
+            return Optional.empty();
         }
-        if (mayBeMember(shard)) {
-            node.custody().claim(shard);
-        } else if (node.custody().drop(shard, doubt)) {
-            log.info("Deleted the files of {}, which has left this node", shard);
+        var first = new KeyHash(range.first());
+        try {
+            Shards.Status status = node.shards().status(first, Deadline.after(QUERY_PATIENCE));
+            if (!status.roster().names(node.self())) {
+                log.info(
+                        "Deleting the files of {}, which has left this node",
+                        node.shards().of(first));
+                return Optional.of(new Departure(doubt, status.range()));
+            }
+        } catch (StoreException.Unavailable _) {
+            // It may be a member, as below.
         }
+        node.custody().claim(range);
+        return Optional.empty();
     }
 
-    private boolean mayBeMember(ShardId shard) {
-        try {
-            return node.shards()
-                    .status(shard, Deadline.after(QUERY_PATIENCE))
-                    .roster()
-                    .names(node.self());
-        } catch (StoreException.Unavailable _) {
-            return true;
-        }
+    private HashRange rangeOf(Ticket file) {
+        return node.shards().rangeAround(new KeyHash(file.getKeyHash()));
     }
 }

@@ -90,8 +90,8 @@ public final class Upkeep implements Losses, AutoCloseable {
     }
 
     @Override
-    public void report(ShardId shard, StoredFile file, IOException how) {
-        Crew crew = crews.get(shard);
+    public void report(StoredFile file, IOException how) {
+        Crew crew = crews.get(node.shards().of(file.getTicket()));
         // A file that is merely missing is everyday: it may be on its way, or collected.
         if (crew != null && crew.restock().report(file) && how instanceof DamagedFileException) {
             damaged.increment();

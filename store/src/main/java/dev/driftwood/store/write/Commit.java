@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -13,6 +14,7 @@ import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Refusal;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -38,24 +40,29 @@ final class Commit implements AutoCloseable {
     private final Uploads uploads;
     private final Tickets tickets;
     private final Repeats repeats;
+    private final KeyHash key;
     private final ShardId shard;
     private final Patience patience;
     private @Nullable Upload upload;
     private boolean inDoubt;
 
-    Commit(Uploads uploads, Tickets tickets, Repeats repeats, ShardId shard, Patience patience) {
+    Commit(Uploads uploads, Tickets tickets, Repeats repeats, KeyHash key, Patience patience) {
         this.uploads = uploads;
         this.tickets = tickets;
         this.repeats = repeats;
-        this.shard = shard;
+        this.key = key;
+        this.shard = uploads.shards().of(key);
         this.patience = patience;
     }
 
     /** Makes the write's content a file. */
     Upload beginUpload() {
-        Shards.Status status = uploads.shards().status(shard, patience.deadline());
+        Shards.Status status = uploads.shards().status(key, patience.deadline());
         tickets.observe(shard, status.clock());
-        Upload begun = new Upload(uploads, shard, patience, tickets.issueAt(status.clock()), status.roster());
+        Ticket ticket = tickets.issueAt(status.clock()).toBuilder()
+                .setKeyHash(key.value())
+                .build();
+        Upload begun = new Upload(uploads, patience, ticket, status.roster());
         upload = begun;
         return begun;
     }
@@ -79,7 +86,7 @@ final class Commit implements AutoCloseable {
                     upload.awaitSynced(content(write));
                 }
                 if (write.getIdCase() == Write.IdCase.ID_NOT_SET) {
-                    write.setTicket(tickets.issue(shard, patience.deadline()));
+                    write.setTicket(tickets.issue(key, patience.deadline()));
                 }
                 Applied applied = send(Command.newBuilder().setWrite(write).build());
                 if (applied.hasResult()) {
@@ -122,7 +129,7 @@ final class Commit implements AutoCloseable {
         while (true) {
             try {
                 Applied applied = uploads.shards()
-                        .propose(shard, command, patience.deadline().atMost(SEND_PATIENCE));
+                        .propose(key, command, patience.deadline().atMost(SEND_PATIENCE));
                 tickets.observe(shard, applied.getClock());
                 return applied;
             } catch (NotApplied.NoRoom full) {

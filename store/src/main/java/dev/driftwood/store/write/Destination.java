@@ -2,7 +2,6 @@ package dev.driftwood.store.write;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Parcel;
 import dev.driftwood.cluster.transport.Transport;
@@ -30,7 +29,7 @@ sealed interface Destination {
     Status seal(Spool spool, StoredFile file, Deadline deadline) throws IOException, CallFailed;
 
     /** This node. The draft becomes the file, so nothing is copied. */
-    record Here(Shelf shelf, Custody custody, ShardId shard) implements Destination {
+    record Here(Shelf shelf, Custody custody) implements Destination {
         @Override
         public Status push(Spool spool, Ticket ticket, long position, int length, Deadline deadline)
                 throws IOException {
@@ -48,13 +47,13 @@ sealed interface Destination {
             if (draft.isEmpty()) {
                 return Status.DISK_FULL;
             }
-            custody.claim(shard);
-            shelf.seal(shard, file, draft.get());
+            custody.claim(file.getTicket());
+            shelf.seal(file, draft.get());
             return Status.DONE;
         }
     }
 
-    record There(Transport transport, NodeId holder, ShardId shard) implements Destination {
+    record There(Transport transport, NodeId holder) implements Destination {
         @Override
         public Status push(Spool spool, Ticket ticket, long position, int length, Deadline deadline)
                 throws IOException, CallFailed {
@@ -77,8 +76,7 @@ sealed interface Destination {
 
         @Override
         public Status seal(Spool spool, StoredFile file, Deadline deadline) throws CallFailed {
-            SealFile request =
-                    SealFile.newBuilder().setShard(shard.value()).setFile(file).build();
+            SealFile request = SealFile.newBuilder().setFile(file).build();
             return transport.call(holder, FileService.SEAL, request, deadline).getStatus();
         }
     }

@@ -1,6 +1,7 @@
 package dev.driftwood.store.write;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.Ticket;
@@ -25,10 +26,10 @@ final class Tickets {
         this.readingLife = ticketLife.dividedBy(READINGS_PER_LIFE);
     }
 
-    Ticket issue(ShardId shard, Deadline deadline) {
-        Reading reading = clocks.get(shard);
+    Ticket issue(KeyHash key, Deadline deadline) {
+        Reading reading = clocks.get(shards.of(key));
         if (reading == null || reading.goodUntil().hasPassed()) {
-            return issueAt(shards.status(shard, deadline).clock());
+            return issueAt(shards.status(key, deadline).clock());
         }
         return issueAt(reading.clock());
     }

@@ -3,7 +3,7 @@ package dev.driftwood.store.write;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.DiskFullException;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.Shards;
@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * <p><b>Why it is safe.</b> It reports a roster only if a quorum of that roster sealed the file after the roster was
  * read. If the commit finds the same roster in force, those nodes were members throughout and still have the file. If
  * not, the commit is refused and the file goes to the new members from this node's own copy. So an upload that was
- * paused while every holder was replaced, or until its ticket was retired, still succeeds.
+ * paused while every holder was replaced, or until its ticket was retired, still succeeds. A split changes
+ * nothing here: both halves inherit the roster, and number their entries on from the same index.
  */
 final class Upload implements AutoCloseable {
     /** The body is read no further ahead of the quorum than this. */
@@ -35,7 +36,7 @@ final class Upload implements AutoCloseable {
     private static final Duration ROSTER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final Uploads node;
-    private final ShardId shard;
+    private final KeyHash key;
     private final Patience patience;
     private final Spool spool;
     private final Map<NodeId, Courier> couriers = new TreeMap<>();
@@ -43,9 +44,9 @@ final class Upload implements AutoCloseable {
     private Roster roster = Roster.UNKNOWN;
     private boolean committed;
 
-    Upload(Uploads node, ShardId shard, Patience patience, Ticket ticket, Roster roster) {
+    Upload(Uploads node, Patience patience, Ticket ticket, Roster roster) {
         this.node = node;
-        this.shard = shard;
+        this.key = new KeyHash(ticket.getKeyHash());
         this.patience = patience;
         this.ticket = ticket;
         try {
@@ -87,7 +88,7 @@ final class Upload implements AutoCloseable {
     }
 
     void followRoster(Deadline deadline) {
-        Roster current = node.shards().status(shard, deadline).roster();
+        Roster current = node.shards().status(key, deadline).roster();
         if (current.index() != roster.index()) {
             sendTo(current);
         }
@@ -95,7 +96,7 @@ final class Upload implements AutoCloseable {
 
     /** Starts again under a new ticket. The nonce stays, because the checksums depend on it. */
     void reissue() {
-        Shards.Status status = node.shards().status(shard, patience.deadline());
+        Shards.Status status = node.shards().status(key, patience.deadline());
         ticket = ticket.toBuilder().setIssuedAt(status.clock()).build();
         couriers.values().forEach(Courier::stop);
         couriers.clear();
@@ -115,18 +116,19 @@ final class Upload implements AutoCloseable {
         Stream.concat(members.voters().stream(), members.listeners().stream()).forEach(holder -> {
             Courier before = earlier.get(holder);
             long from = before == null ? 0 : before.delivered();
-            couriers.put(holder, Courier.start(spool, node.destination(holder, shard), ticket, patience, from));
+            couriers.put(holder, Courier.start(spool, node.destination(holder), ticket, patience, from));
         });
     }
 
     private void awaitQuorum(Predicate<Courier> done) {
         while (!hasQuorum(done)) {
             if (isOutOfRoom()) {
-                throw new StoreException.DiskFull("too many holders of " + shard + " have full disks: " + couriers);
+                throw new StoreException.DiskFull(
+                        "too many holders of " + node.shards().of(key) + " have full disks: " + couriers);
             }
             if (patience.deadline().hasPassed() || Thread.currentThread().isInterrupted()) {
                 throw new StoreException.Unavailable(
-                        "too few holders of " + shard + " stored the bytes in time: " + couriers, null);
+                        "too few holders of " + node.shards().of(key) + " stored the bytes in time: " + couriers, null);
             }
             Deadline check = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
             if (!spool.await(() -> hasQuorum(done) || isOutOfRoom(), check)) {

@@ -3,7 +3,6 @@ package dev.driftwood.store.write;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.store.file.Custody;
 import dev.driftwood.store.file.Shelf;
@@ -51,10 +50,10 @@ public final class Uploads {
         return memory;
     }
 
-    Destination destination(NodeId holder, ShardId shard) {
+    Destination destination(NodeId holder) {
         return holder.equals(transport.self())
-                ? new Destination.Here(shelf, custody, shard)
-                : new Destination.There(transport, holder, shard);
+                ? new Destination.Here(shelf, custody)
+                : new Destination.There(transport, holder);
     }
 
     /** Ends an upload in the background, so that its writer waits neither for a slow holder nor for a large delete. */

@@ -118,7 +118,7 @@ public final class Writer {
     }
 
     private Commit begin(ObjectName name, Patience patience) {
-        return new Commit(uploads, tickets, repeats, uploads.shards().of(name), patience);
+        return new Commit(uploads, tickets, repeats, name.hash(), patience);
     }
 
     private Budget.Lease reserveMemory(Patience patience) {

@@ -4,7 +4,7 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShelfTest {
-    private static final ShardId SHARD = new ShardId(1);
+
     private static final Ticket TICKET =
             Ticket.newBuilder().setIssuedAt(1).setNonce(-2).build();
 
@@ -44,7 +44,7 @@ class ShelfTest {
         byte[] content = content(size);
         StoredFile file = store(content);
 
-        try (CheckedFile checked = shelf.open(SHARD, file)) {
+        try (CheckedFile checked = shelf.open(file)) {
             for (int i = 0; i < 100; i++) {
                 int from = i == 0 ? 0 : random.nextInt(size);
                 int to = i < 10 ? size : random.nextInt(from, size + 1);
@@ -82,7 +82,7 @@ class ShelfTest {
         StoredFile file = store(content(3 * BLOCK_BYTES));
         flip(BLOCK_BYTES + 100);
 
-        try (CheckedFile checked = shelf.open(SHARD, file)) {
+        try (CheckedFile checked = shelf.open(file)) {
             checked.read(0, ByteBuffer.allocate(BLOCK_BYTES));
             checked.verify(2 * BLOCK_BYTES, BLOCK_BYTES);
             ByteBuffer into = ByteBuffer.allocate(2);
@@ -98,22 +98,22 @@ class ShelfTest {
 
         for (int position = 0; position < FileFormat.lengthOnDisk(20); position++) {
             flip(position);
-            assertThat(shelf.confirm(SHARD, file)).as("byte %d", position).isFalse();
+            assertThat(shelf.confirm(file)).as("byte %d", position).isFalse();
             flip(position);
         }
-        assertThat(shelf.confirm(SHARD, file)).isTrue();
+        assertThat(shelf.confirm(file)).isTrue();
     }
 
     @Test
     void aFileThatIsTruncatedWhileOpenGivesAnError() throws IOException {
         StoredFile file = store(content(4 * BLOCK_BYTES));
 
-        try (CheckedFile checked = shelf.open(SHARD, file)) {
+        try (CheckedFile checked = shelf.open(file)) {
             checked.verify(0, BLOCK_BYTES);
             Files.write(onlyFile(), new byte[10]);
             assertThatThrownBy(() -> checked.verify(BLOCK_BYTES, BLOCK_BYTES)).isInstanceOf(DamagedFileException.class);
         }
-        assertThat(shelf.has(SHARD, file)).isFalse();
+        assertThat(shelf.has(file)).isFalse();
     }
 
     @Test
@@ -123,7 +123,7 @@ class ShelfTest {
                 file.toBuilder().setTicket(TICKET.toBuilder().setNonce(5)).build();
         shelf.receive(other.getTicket(), 0, ByteBuffer.wrap(Files.readAllBytes(onlyFile())));
 
-        assertThatThrownBy(() -> shelf.seal(SHARD, other)).isInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(() -> shelf.seal(other)).isInstanceOf(DamagedFileException.class);
     }
 
     @Test
@@ -134,14 +134,14 @@ class ShelfTest {
         byte[] tail = Arrays.copyOfRange(onDisk, BLOCK_BYTES, onDisk.length);
 
         shelf.receive(TICKET, BLOCK_BYTES, ByteBuffer.wrap(tail));
-        assertThatThrownBy(() -> shelf.seal(SHARD, file)).isInstanceOf(DamagedFileException.class);
-        assertThat(shelf.has(SHARD, file)).isFalse();
+        assertThatThrownBy(() -> shelf.seal(file)).isInstanceOf(DamagedFileException.class);
+        assertThat(shelf.has(file)).isFalse();
 
         shelf.receive(TICKET, 0, ByteBuffer.wrap(onDisk));
-        shelf.seal(SHARD, file);
+        shelf.seal(file);
         shelf.receive(TICKET, BLOCK_BYTES, ByteBuffer.wrap(tail));
-        shelf.seal(SHARD, file);
-        assertThat(shelf.confirm(SHARD, file)).isTrue();
+        shelf.seal(file);
+        assertThat(shelf.confirm(file)).isTrue();
         assertThat(folder.resolve("incoming")).isEmptyDirectory();
     }
 
@@ -156,17 +156,17 @@ class ShelfTest {
     }
 
     @Test
-    void aClaimKeepsAFolderFromTheCollectorThatDoubtedItEarlier() throws IOException {
+    void aClaimKeepsAFileFromTheCollectorThatDoubtedItEarlier() throws IOException {
         StoredFile file = store(content(100));
         Custody custody = new Custody(shelf);
-        Custody.Doubt early = custody.doubt(SHARD);
-        custody.claim(SHARD);
+        Custody.Doubt early = custody.doubt(HashRange.ALL);
+        custody.claim(file.getTicket());
 
-        assertThat(custody.drop(SHARD, early)).isFalse();
-        assertThat(shelf.has(SHARD, file)).isTrue();
+        assertThat(custody.drop(file.getTicket(), early)).isFalse();
+        assertThat(shelf.has(file)).isTrue();
 
-        assertThat(custody.drop(SHARD, custody.doubt(SHARD))).isTrue();
-        assertThat(shelf.shards()).isEmpty();
+        assertThat(custody.drop(file.getTicket(), custody.doubt(HashRange.ALL))).isTrue();
+        assertThat(onlyFile()).doesNotExist();
         assertThat(folder.resolve("drafts")).isEmptyDirectory();
     }
 
@@ -189,7 +189,7 @@ class ShelfTest {
                     .setTicket(TICKET)
                     .setSize(content.length)
                     .build();
-            shelf.seal(SHARD, file, draft);
+            shelf.seal(file, draft);
             return file;
         }
     }
@@ -201,6 +201,6 @@ class ShelfTest {
     }
 
     private Path onlyFile() {
-        return shelf.folderOf(SHARD).resolve("0000000000000001-fffffffffffffffe");
+        return folder.resolve("hash-00/0000000000000000-0000000000000001-fffffffffffffffe");
     }
 }

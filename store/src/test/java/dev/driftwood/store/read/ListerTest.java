@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.shard.MemoryShard;
 import dev.driftwood.store.wire.Scanned;
@@ -25,13 +26,21 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.lifecycle.BeforeTry;
 
 class ListerTest {
     private static final Comparator<String> UTF8_ORDER =
             Comparator.comparing(text -> text.getBytes(UTF_8), Arrays::compareUnsigned);
 
+    private final List<MemoryShard> shards = new ArrayList<>();
     private final AtomicInteger scans = new AtomicInteger();
     private final AtomicInteger entriesSent = new AtomicInteger();
+
+    @BeforeTry
+    void startWithOneShard() {
+        shards.clear();
+        shards.add(new MemoryShard());
+    }
 
     @Property(tries = 400)
     void pagesAddUpToEveryMatchingKeyOnceInByteOrder(
@@ -40,11 +49,15 @@ class ListerTest {
             @ForAll("fragments") String delimiter,
             @ForAll("fragments") String start,
             @ForAll @IntRange(min = 1, max = 30) int limit,
-            @ForAll @IntRange(min = 1, max = 12) int shardCount) {
-        List<MemoryShard> shards = shardsWith(keys.stream(), shardCount);
+            @ForAll @IntRange(min = 1, max = 12) int shardCount,
+            @ForAll @IntRange(max = 8) int splitsThatTheMapMissed) {
+        splitInto(shardCount);
+        List<HashRange> map = ranges();
+        keys.forEach(this::put);
+        splitInto(shardCount + splitsThatTheMapMissed);
         List<String> listed = new ArrayList<>();
         for (Optional<String> after = Optional.of(start); after.isPresent(); ) {
-            Listing page = list(shards, new Listing.Request("box", prefix, delimiter, after.get(), limit));
+            Listing page = list(map, new Listing.Request("box", prefix, delimiter, after.get(), limit));
             List<String> entries = Stream.concat(
                             page.objects().stream().map(object -> object.name().key()), page.commonPrefixes().stream())
                     .sorted(UTF8_ORDER)
@@ -66,12 +79,13 @@ class ListerTest {
 
     @Example
     void aPageCostsAboutOneSmallScanOfEachShard() {
-        List<MemoryShard> shards = shardsWith(IntStream.range(0, 20_000).mapToObj(i -> "key" + i), 100);
+        splitInto(128);
+        IntStream.range(0, 20_000).forEach(i -> put("key" + i));
 
-        Listing page = list(shards, new Listing.Request("box", "", "", "", 1000));
+        Listing page = list(ranges(), new Listing.Request("box", "", "", "", 1000));
 
         assertThat(page.objects()).hasSize(1000);
-        assertThat(scans).hasValueLessThan(110);
+        assertThat(scans).hasValueLessThan(140);
         assertThat(entriesSent).hasValueLessThan(3000);
     }
 
@@ -99,22 +113,36 @@ class ListerTest {
         return at < 0 ? key : key.substring(0, at + delimiter.length());
     }
 
-    private static List<MemoryShard> shardsWith(Stream<String> keys, int count) {
-        List<MemoryShard> shards =
-                Stream.generate(MemoryShard::new).limit(count).toList();
-        keys.forEach(key -> shards.get(Math.floorMod(key.hashCode(), count)).put(key, ""));
-        return shards;
+    private void splitInto(int count) {
+        while (shards.size() < count) {
+            MemoryShard widest = shards.removeFirst();
+            shards.addAll(List.of(widest, widest.split()));
+        }
     }
 
-    private Listing list(List<MemoryShard> shards, Listing.Request request) {
-        Lister.Source source = (shard, scan, _) -> {
-            Scanned scanned = shards.get(shard.value() - 1).view().scan(scan);
+    private List<HashRange> ranges() {
+        return shards.stream().map(MemoryShard::range).toList();
+    }
+
+    private void put(String key) {
+        shardOf(KeyHash.of("box/" + key)).put(key, "");
+    }
+
+    private MemoryShard shardOf(KeyHash hash) {
+        return shards.stream()
+                .filter(shard -> shard.range().contains(hash))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private Listing list(List<HashRange> map, Listing.Request request) {
+        Lister.Source source = (hash, scan, _) -> {
+            Scanned scanned = shardOf(hash).view().scan(scan);
             scans.incrementAndGet();
             entriesSent.addAndGet(scanned.getEntriesCount());
             return scanned;
         };
-        List<ShardId> ids =
-                IntStream.rangeClosed(1, shards.size()).mapToObj(ShardId::new).toList();
-        return Lister.list(source, ids, request, Deadline.after(Duration.ofMinutes(1)));
+
+        return Lister.list(source, map, request, Deadline.after(Duration.ofMinutes(1)));
     }
 }

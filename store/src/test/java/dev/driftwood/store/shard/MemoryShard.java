@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
@@ -22,6 +24,7 @@ import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,15 +35,44 @@ public final class MemoryShard {
     static final long KEEP_REPLACED = 10;
     static final long TICKET_LIFE = 30;
 
-    final MemoryTable table = new MemoryTable();
+    final MemoryTable table;
     final Map<Ticket, String> files = new HashMap<>();
     long rosterIndex;
 
     private final ObjectMachine machine = new ObjectMachine();
+    private HashRange range;
     private long nonces;
 
+    public MemoryShard() {
+        this(HashRange.ALL, new MemoryTable());
+    }
+
+    private MemoryShard(HashRange range, MemoryTable table) {
+        this.range = range;
+        this.table = table;
+    }
+
+    /** Keeps the lower half of the hashes, and returns the shard that has the upper. */
+    public MemoryShard split() {
+        var upper = new MemoryShard(range.upperHalf(), table.copy());
+        upper.files.putAll(files);
+        upper.nonces = nonces;
+        upper.rosterIndex = rosterIndex;
+        range = range.lowerHalf();
+        List.of(this, upper).forEach(half -> machine.narrow(half.table, half.context()));
+        return upper;
+    }
+
+    public HashRange range() {
+        return range;
+    }
+
+    public boolean owns(String key) {
+        return range.contains(name(key).hash());
+    }
+
     public ShardView view() {
-        return new ShardView(table);
+        return new ShardView(table, range);
     }
 
     public WriteResult put(String key, String text) {
@@ -70,7 +102,9 @@ public final class MemoryShard {
     /** Moves a write's content into a file that was uploaded now, to the present roster. */
     Write.Builder uploaded(Write.Builder write) {
         Content.Builder content = write.hasAppend() ? write.getAppendBuilder() : write.getPutBuilder();
-        Ticket ticket = ticket();
+        Ticket ticket = ticket().toBuilder()
+                .setKeyHash(KeyHash.of(write.getName()).value())
+                .build();
         ByteString bytes = content.getInline();
         files.put(ticket, bytes.toStringUtf8());
         content.setFile(StoredFile.newBuilder().setTicket(ticket).setSize(bytes.size()))
@@ -95,8 +129,8 @@ public final class MemoryShard {
     }
 
     Applied apply(Command command) {
-        Context context = new Context(new ShardId(1), 0, new Roster(rosterIndex, Set.of(), Set.of()));
-        return Rows.parse(machine.apply(command.toByteString(), table, context), Applied.parser());
+
+        return Rows.parse(machine.apply(command.toByteString(), table, context()), Applied.parser());
     }
 
     /** Returns how many ticks it took to collect all that was due. */
@@ -121,7 +155,7 @@ public final class MemoryShard {
 
     /** Deletes files as a holder's collector would. */
     void sweep() {
-        files.keySet().removeIf(view()::isGarbage);
+        view().garbageAmong(List.copyOf(files.keySet())).forEach(files::remove);
     }
 
     /** @param version 0 for the current one */
@@ -148,6 +182,10 @@ public final class MemoryShard {
 
     Optional<String> read(String key) {
         return read(key, 0, 0);
+    }
+
+    private Context context() {
+        return new Context(new ShardId(1), 0, new Roster(rosterIndex, Set.of(), Set.of()), range);
     }
 
     private ByteString bytesOf(Extent extent) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Parcel;
 import dev.driftwood.cluster.transport.Secret;
@@ -46,7 +45,7 @@ class CourierTest {
             spool.append(ByteBuffer.allocate(4 << 20));
             spool.finish();
 
-            Courier.start(spool, new Destination.There(transport, HOLDER, new ShardId(1)), TICKET, patience, 0)
+            Courier.start(spool, new Destination.There(transport, HOLDER), TICKET, patience, 0)
                     .awaitEnd(Deadline.after(MINUTE));
         }
 

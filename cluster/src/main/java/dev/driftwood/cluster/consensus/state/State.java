@@ -13,6 +13,7 @@ import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,7 @@ public final class State implements AutoCloseable {
 
     /** Applies an entry of commands, and returns their results in order. */
     public List<ByteString> apply(long term, long index, List<Command> commands, Machines machines) {
-        var context = new Context(group, index, context().roster());
+        var context = new Context(group, index, context().roster(), HashRange.ALL);
         var results = new ArrayList<ByteString>(commands.size());
         try (var pending = new WriteBatchWithIndex(true)) {
             for (Command command : commands) {
@@ -123,7 +124,7 @@ public final class State implements AutoCloseable {
                 .addAllListeners(print(roster.listeners()))
                 .build();
         try (var pending = new WriteBatchWithIndex(true)) {
-            commit(pending, new Mark(applied, new Context(group, index, roster)));
+            commit(pending, new Mark(applied, new Context(group, index, roster, HashRange.ALL)));
         }
     }
 
@@ -201,7 +202,7 @@ public final class State implements AutoCloseable {
             if (applied.getFormat() != FORMAT) {
                 throw Fatal.stop(group + " was saved by another release, in format " + applied.getFormat(), null);
             }
-            return new Mark(applied, new Context(group, applied.getIndex(), rosterOf(applied)));
+            return new Mark(applied, new Context(group, applied.getIndex(), rosterOf(applied), HashRange.ALL));
         } catch (RocksDBException | InvalidProtocolBufferException e) {
             throw Damaged.shownBy(e, "cannot read the state of " + group);
         }

@@ -1,0 +1,25 @@
+package dev.driftwood.cluster.map;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** A key's place among the shards. As a {@link Recipient}, it means whichever shard has that place by then. */
+public record KeyHash(long value) implements Recipient {
+    public static KeyHash of(String key) {
+        return of(key.getBytes(UTF_8));
+    }
+
+    /** The first 8 bytes of the key's SHA-256. This decides where stored data lives, so it can never change. */
+    public static KeyHash of(byte[] key) {
+        try {
+            return new KeyHash(
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(key))
+                            .getLong());
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}
