@@ -61,18 +61,15 @@ public final class Chore implements AutoCloseable {
         while (!closed) {
             runRound();
             try {
-                if (!closed && wakings.tryAcquire(nanosToNextRound(), NANOSECONDS)) {
+                if (!closed
+                        && wakings.tryAcquire(
+                                Deadline.atNextMultipleOf(interval).remainingNanos(), NANOSECONDS)) {
                     wakings.drainPermits();
                 }
             } catch (InterruptedException _) {
                 return;
             }
         }
-    }
-
-    /** Rounds begin at multiples of the interval, so that an idle node's chores wake it together and not one by one. */
-    private long nanosToNextRound() {
-        return interval.toNanos() - Math.floorMod(System.nanoTime(), interval.toNanos());
     }
 
     private void runRound() {

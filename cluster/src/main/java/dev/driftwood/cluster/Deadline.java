@@ -11,6 +11,12 @@ public record Deadline(long nanoTime) {
         return new Deadline(System.nanoTime() + wait.toNanos());
     }
 
+    /** So that all periodic work wakes an idle node together, and not piece by piece. */
+    public static Deadline atNextMultipleOf(Duration interval) {
+        long now = System.nanoTime();
+        return new Deadline(now + interval.toNanos() - Math.floorMod(now, interval.toNanos()));
+    }
+
     /** The time that is left, never negative. */
     public Duration remaining() {
         return Duration.ofNanos(remainingNanos());

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.ratis.Host;
+import dev.driftwood.cluster.consensus.ratis.Thrift;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.replica.PeerService;
 import dev.driftwood.cluster.consensus.replica.Replicas;
@@ -54,6 +55,18 @@ public final class RatisGroups implements Groups, AutoCloseable {
             MeterRegistry metrics,
             long memoryBytes)
             throws IOException {
+        this(identity, transport, maps, liveness, metrics, memoryBytes, Thrift.ofThisProcess());
+    }
+
+    RatisGroups(
+            Identity identity,
+            Transport transport,
+            MapCache maps,
+            Liveness liveness,
+            MeterRegistry metrics,
+            long memoryBytes,
+            Thrift thrift)
+            throws IOException {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
         var witnesses = new Witnesses(identity, transport, maps, liveness, () -> Replicas.progressOf(running.values()));
         var memory = new StateMemory(memoryBytes);
@@ -67,6 +80,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 new Machines(),
                 memory,
                 reserve,
+                thrift,
                 new AtomicBoolean(),
                 metrics);
         replicas = new Replicas(host, running, replica -> appliedListeners.forEach(each -> each.accept(replica)));

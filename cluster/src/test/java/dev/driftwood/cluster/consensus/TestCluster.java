@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
+import dev.driftwood.cluster.consensus.ratis.Thrift;
 import dev.driftwood.cluster.consensus.wire.Pulse;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.identity.Identity;
@@ -49,13 +50,19 @@ final class TestCluster implements AutoCloseable {
 
     private final List<Node> nodes = new ArrayList<>();
     private final Path folder;
+    private final Thrift thrift;
     private int started;
     private Group plan;
     private long epoch;
 
     /** The first three nodes found the shard, and the first of them is to lead it. */
     TestCluster(Path folder, int size) throws IOException {
+        this(folder, size, Thrift.ofThisProcess());
+    }
+
+    TestCluster(Path folder, int size, Thrift thrift) throws IOException {
         this.folder = folder;
+        this.thrift = thrift;
         for (int i = 0; i < size; i++) {
             startAnother();
         }
@@ -70,7 +77,7 @@ final class TestCluster implements AutoCloseable {
     /** The others learn of it with the next map. */
     Node startAnother() throws IOException {
         String name = "n" + started++;
-        nodes.add(new Node(name, folder.resolve(name), new Address(subnet + started, 0)).start());
+        nodes.add(new Node(name, folder.resolve(name), new Address(subnet + started, 0), thrift).start());
         return nodes.getLast();
     }
 
@@ -133,12 +140,14 @@ final class TestCluster implements AutoCloseable {
         final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
         volatile boolean holdsItsFiles = true;
         private final String name;
+        private final Thrift thrift;
         private Address address;
         private @Nullable Life life;
         private volatile boolean running;
         private volatile boolean retired;
 
-        private Node(String name, Path folder, Address address) {
+        private Node(String name, Path folder, Address address, Thrift thrift) {
+            this.thrift = thrift;
             this.name = name;
             this.folder = folder;
             this.address = address;
@@ -149,8 +158,8 @@ final class TestCluster implements AutoCloseable {
             var maps = new MapCache(folder);
             var settings = new Transport.Settings(address, address, new Secret("a secret for tests"), MEMORY_BYTES);
             var transport = new Transport(identity.id(), settings, maps, metrics);
-            var groups =
-                    new RatisGroups(identity, transport, maps, new Liveness(transport, maps), metrics, MEMORY_BYTES);
+            var groups = new RatisGroups(
+                    identity, transport, maps, new Liveness(transport, maps), metrics, MEMORY_BYTES, thrift);
             address = transport.address();
             retired = false;
             identity.onRetirement(() -> retired = true);

@@ -4,6 +4,7 @@ import static org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperatio
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.Roster;
@@ -13,12 +14,10 @@ import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.identity.NodeId;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -35,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class Applier extends BaseStateMachine {
     private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
 
+    private static final Duration QUIET_AFTER = Duration.ofSeconds(3);
+
     private final Host host;
     private final State state;
     private final Segments segments;
@@ -43,11 +44,11 @@ final class Applier extends BaseStateMachine {
     /** Ratis wants a snapshot to have a file. Nothing reads this one's contents: {@link Outbound} sends the state. */
     private final FileInfo tokenFile;
 
-    private final ReentrantLock lock = new ReentrantLock();
-    private final Condition advanced = lock.newCondition();
+    private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
     private volatile @Nullable SnapshotInfo flushed;
     private volatile boolean closing;
+    private volatile Deadline quietAt = Deadline.after(QUIET_AFTER);
 
     /** Only the applying thread writes these. */
     private volatile long appliedBytes;
@@ -87,6 +88,10 @@ final class Applier extends BaseStateMachine {
         flushed = new SingleFileSnapshotInfo(tokenFile, applied.getTerm(), applied.getIndex());
     }
 
+    boolean isQuiet() {
+        return quietAt.hasPassed();
+    }
+
     long appliedBytes() {
         return appliedBytes;
     }
@@ -97,17 +102,7 @@ final class Applier extends BaseStateMachine {
     }
 
     boolean awaitApplied(long index, Deadline deadline) {
-        lock.lock();
-        try {
-            while (state.applied().getIndex() < index && !deadline.hasPassed()) {
-                var _ = advanced.await(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        } finally {
-            lock.unlock();
-        }
-        return state.applied().getIndex() >= index;
+        return Alarms.awaitUntil(() -> state.applied().getIndex() >= index, () -> nextEntry, deadline);
     }
 
     @Override
@@ -201,12 +196,10 @@ final class Applier extends BaseStateMachine {
             throw Fatal.stop("cannot apply entry " + entry.getIndex() + " after " + state.context(), e);
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        lock.lock();
-        try {
-            advanced.signalAll();
-        } finally {
-            lock.unlock();
-        }
+        quietAt = Deadline.after(QUIET_AFTER);
+        var applied = nextEntry;
+        nextEntry = new CompletableFuture<>();
+        applied.complete(null);
         afterEachEntry.run();
     }
 }

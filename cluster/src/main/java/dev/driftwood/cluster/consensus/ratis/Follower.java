@@ -5,6 +5,7 @@ import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.map.GroupId;
 import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -13,7 +14,17 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
 /** A leader's record of one peer, and three things that Ratis 3.3.0 forgets to write in it. */
-record Follower(RaftServer.Division division, LeaderState leader, LogAppender appender) {
+record Follower(RaftServer.Division division, LeaderState leader, LogAppender appender, Cadence cadence) {
+    /** Ratis's own appender, which runs when its {@link Cadence} says. */
+    static Follower of(RaftServer.Division division, LeaderState leader, FollowerInfo info, Cadence.Spare spare) {
+        var cadence = new CompletableFuture<Cadence>();
+        LogAppender appender = LogAppender.newLogAppenderDefault(
+                division, new PausingLeader(leader, () -> cadence.resultNow().pause()), info);
+        cadence.complete(new Cadence(appender, spare));
+        Hush.replaceSignal(appender, cadence.resultNow());
+        return new Follower(division, leader, appender, cadence.resultNow());
+    }
+
     FollowerInfo info() {
         return appender.getFollower();
     }

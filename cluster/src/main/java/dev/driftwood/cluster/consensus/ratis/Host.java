@@ -22,6 +22,7 @@ public record Host(
         Machines machines,
         StateMemory memory,
         DiskReserve reserve,
+        Thrift thrift,
         AtomicBoolean resigned,
         MeterRegistry metrics) {
     public NodeId self() {

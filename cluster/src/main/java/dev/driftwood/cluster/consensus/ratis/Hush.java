@@ -1,17 +1,24 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import dev.driftwood.cluster.Deadline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
+import org.apache.ratis.util.Timestamp;
 
 /**
- * What it takes to keep an idle Ratis 3.3.0 server quiet. It has neither settings nor public methods for any of this, so
+ * What it takes to keep a Ratis 3.3.0 server from waking threads for nothing. It has neither settings nor public methods for any of this, so
  * a version that differs fails as the first replica opens.
  */
 final class Hush {
@@ -21,6 +28,9 @@ final class Hush {
 
     /** Of the reasons to restart the timer, this one counts no call as under way. */
     private static final Object PLAIN_NEWS = read(field(NEWS, "INSTALL_SNAPSHOT_NOTIFICATION"), NEWS);
+
+    private static final Field LAST_CALL = field(inner("FollowerState"), "lastRpcTime");
+    private static final Field LAST_ANSWER = field(inner("FollowerInfoImpl"), "lastRpcResponseTime");
 
     private Hush() {}
 
@@ -46,10 +56,31 @@ final class Hush {
         }
     }
 
-    /** Does to a follower's election timer what a heartbeat does. Returns false if no such timer is running. */
-    static boolean restartElectionTimer(RaftServer.Division division) {
+    /**
+     * A follower passes each append that it has synced to one more thread, in case the log's own has others to write.
+     * Here appends come one at a time.
+     */
+    static void finishAppendsInPlace(RaftServer.Division division) {
+        write(field(SERVER, "serverExecutor"), division, MoreExecutors.newDirectExecutorService());
+    }
+
+    /** Before the appender starts. */
+    static void replaceSignal(LogAppender appender, AwaitForSignal signal) {
+        write(field(LogAppenderBase.class, "eventAwaitForSignal"), appender, signal);
+    }
+
+    /** Has a leader count its follower as having answered {@code later} from now, unless it has {@code since}. */
+    @SuppressWarnings("unchecked")
+    static void expectNoAnswer(FollowerInfo follower, Timestamp since, Duration later) {
+        ((AtomicReference<Timestamp>) read(LAST_ANSWER, follower)).compareAndSet(since, in(later));
+    }
+
+    /** Does to a follower's election timer what a heartbeat would {@code later}. False if no such timer is running. */
+    static boolean restartElectionTimer(RaftServer.Division division, Duration later) {
         try {
-            return ((Optional<?>) RESTART_TIMER.invoke(division, PLAIN_NEWS)).isPresent();
+            var timer = (Optional<?>) RESTART_TIMER.invoke(division, PLAIN_NEWS);
+            timer.ifPresent(running -> write(LAST_CALL, running, in(later)));
+            return timer.isPresent();
         } catch (ReflectiveOperationException e) {
             throw differs(e);
         }
@@ -57,8 +88,9 @@ final class Hush {
 
     private static final class RememberedSignal extends AwaitForSignal {
         /** Covers a signal that went to the object which this one replaced. */
-        private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+        private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
 
+        private final Deadline replacing = Deadline.after(FIRST_WAIT);
         private final Semaphore signals = new Semaphore(0);
 
         RememberedSignal(Object name) {
@@ -67,8 +99,13 @@ final class Hush {
 
         @Override
         public boolean await(long time, TimeUnit unit) throws InterruptedException {
-            boolean signalled = signals.tryAcquire(LONGEST_WAIT.toNanos(), TimeUnit.NANOSECONDS);
-            return signals.drainPermits() > 0 || signalled;
+            if (replacing.hasPassed()) {
+                signals.acquire();
+            } else {
+                var _ = signals.tryAcquire(replacing.remainingNanos(), TimeUnit.NANOSECONDS);
+            }
+            signals.drainPermits();
+            return true;
         }
 
         @Override
@@ -111,6 +148,18 @@ final class Hush {
         } catch (IllegalAccessException e) {
             throw differs(e);
         }
+    }
+
+    private static void write(Field field, Object owner, Object value) {
+        try {
+            field.set(owner, value);
+        } catch (IllegalAccessException e) {
+            throw differs(e);
+        }
+    }
+
+    private static Timestamp in(Duration time) {
+        return Timestamp.currentTime().addTimeMs(time.toMillis());
     }
 
     private static LinkageError differs(ReflectiveOperationException cause) {

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import dev.driftwood.cluster.Alarms;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
@@ -8,9 +10,10 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -37,7 +40,7 @@ import org.apache.ratis.util.ProtoUtils;
  * entry which is then acknowledged to the old one. {@link Voter} argues for the one message that is altered.
  */
 final class Inbound {
-    private static final Duration CLOSED_POLL = Duration.ofMillis(500);
+    private static final Duration CLOSED_POLL = Duration.ofSeconds(1);
 
     private final Host host;
     private final RaftServer server;
@@ -46,6 +49,8 @@ final class Inbound {
     private final Standing standing;
     private final Voter voter;
     private final ReentrantLock gate = new ReentrantLock();
+    private final AtomicReference<CompletableFuture<Void>> nextAppend =
+            new AtomicReference<>(new CompletableFuture<>());
     private boolean shut;
 
     @FunctionalInterface
@@ -88,6 +93,11 @@ final class Inbound {
         alone(() -> server.appendEntries(heartbeat.build()));
     }
 
+    /** Completes once more entries have arrived. */
+    CompletableFuture<Void> nextAppend() {
+        return Objects.requireNonNull(nextAppend.get());
+    }
+
     /** See {@link Pulses}. It never waits, since the pulse is for other groups too. */
     boolean confirm(NodeId leader, Rest rest) {
         if (!gate.tryLock()) {
@@ -99,7 +109,7 @@ final class Inbound {
                     && info.getCurrentTerm() == rest.getTerm()
                     && RatisTerms.peerId(leader).equals(info.getLeaderId())
                     && division.getRaftLog().getLastCommittedIndex() == rest.getIndex()
-                    && Hush.restartElectionTimer(division);
+                    && Hush.restartElectionTimer(division, Duration.ofMillis(rest.getSleepMillis()));
         } finally {
             gate.unlock();
         }
@@ -137,6 +147,9 @@ final class Inbound {
             }
             return appended;
         });
+        if (hasEntries) {
+            nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
+        }
         // Last of all, in case the process was paused meanwhile. A heartbeat's reply acknowledges earlier entries too.
         if (!host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
@@ -150,14 +163,23 @@ final class Inbound {
      */
     private AppendEntriesReplyProto unlessRatisCloses(CompletableFuture<AppendEntriesReplyProto> reply)
             throws IOException, Refused {
-        while (!reply.isDone()) {
-            if (!division.getInfo().isAlive()) {
-                throw new Refused("this replica closed while it was appending");
+        boolean interrupted = false;
+        try {
+            while (!reply.isDone()) {
+                if (!division.getInfo().isAlive()) {
+                    throw new Refused("this replica closed while it was appending");
+                }
+                try {
+                    Alarms.await(reply, Deadline.after(CLOSED_POLL));
+                } catch (InterruptedException _) {
+                    // The gate must stay shut for as long as Ratis is appending.
+                    interrupted = true;
+                }
             }
-            // No interrupt ends this wait, since the gate must stay shut for as long as Ratis is appending.
-            reply.handle((_, _) -> true)
-                    .completeOnTimeout(false, CLOSED_POLL.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
         if (reply.isCompletedExceptionally()) {
             throw new IOException(reply.exceptionNow());

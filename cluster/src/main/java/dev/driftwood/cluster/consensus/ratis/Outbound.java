@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.consensus.state.State;
@@ -16,11 +17,13 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -45,6 +48,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a leader's and a candidate's messages to their peers, on Ratis's own threads. */
 final class Outbound implements RaftServerRpc, ServerFactory {
@@ -58,6 +62,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
 
     private final Map<NodeId, Follower> followers = new ConcurrentHashMap<>();
     private final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
+
+    /** The voter that the group does without while it saves CPU. The first to ask is it. */
+    private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
 
     Outbound(Host host, State state) {
         this.host = host;
@@ -77,13 +84,14 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         return !host.reserve().isFull() && roomy >= roster.majority();
     }
 
-    void beatEarly(Pulses pulses) {
+    void beatEarly(Pulses pulses, boolean isQuiet) {
         followers.forEach((node, follower) -> {
             if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
                         .filter(_ -> !fullDisks.contains(node))
                         .ifPresentOrElse(
-                                rest -> pulses.add(node, rest, follower), follower.appender()::triggerHeartbeat);
+                                rest -> pulses.add(node, rest, follower, isQuiet),
+                                follower.appender()::triggerHeartbeat);
             }
         });
     }
@@ -96,9 +104,19 @@ final class Outbound implements RaftServerRpc, ServerFactory {
                 .min();
     }
 
-    boolean hasSynced(NodeId node, long index) {
+    /** Whether the peer has synced that entry, or would have if it were not the spare. */
+    boolean keepsUp(NodeId node, long index) {
         Follower follower = followers.get(node);
-        return follower != null && follower.info().getMatchIndex() >= index;
+        return follower != null
+                && (follower.info().getMatchIndex() >= index
+                        || follower.cadence().isLagging());
+    }
+
+    void hurry(NodeId node) {
+        Follower follower = followers.get(node);
+        if (follower != null) {
+            follower.cadence().hurry();
+        }
     }
 
     @Override
@@ -183,9 +201,11 @@ final class Outbound implements RaftServerRpc, ServerFactory {
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo info) {
         forgetPreviousListeners(division.getRaftConf());
         followers.values().removeIf(follower -> !follower.isMember());
-        LogAppender appender = ServerFactory.super.newLogAppender(division, leader, info);
-        followers.put(RatisTerms.node(info.getId()), new Follower(division, leader, appender));
-        return appender;
+        spare.set(null);
+        NodeId node = RatisTerms.node(info.getId());
+        var follower = Follower.of(division, leader, info, new Place(node, division));
+        followers.put(node, follower);
+        return follower.appender();
     }
 
     /**
@@ -261,6 +281,36 @@ final class Outbound implements RaftServerRpc, ServerFactory {
     private static IOException undelivered(Exception cause) {
         String why = String.valueOf(cause.getMessage());
         return Thread.currentThread().isInterrupted() ? new InterruptedIOException(why) : new Undelivered(why);
+    }
+
+    private final class Place implements Cadence.Spare {
+        private final NodeId node;
+        private final RaftServer.Division division;
+
+        Place(NodeId node, RaftServer.Division division) {
+            this.node = node;
+            this.division = division;
+        }
+
+        @Override
+        public boolean mayLag() {
+            Context applied = state.context();
+            return host.thrift().isCalledFor()
+                    && division.getRaftConf().getLogEntryIndex() <= applied.index()
+                    && applied.roster().voters().size() > applied.roster().majority()
+                    && applied.roster().voters().contains(node)
+                    && node.equals(spare.updateAndGet(chosen -> chosen == null ? node : chosen));
+        }
+
+        @Override
+        public void passOn() {
+            followers.entrySet().stream()
+                    .filter(other ->
+                            !other.getKey().equals(node) && other.getValue().isVoter())
+                    .min(Comparator.comparingLong(
+                            other -> other.getValue().info().getMatchIndex()))
+                    .ifPresent(slowest -> spare.set(slowest.getKey()));
+        }
     }
 
     /** An everyday failure, which Ratis would log with its stack. */

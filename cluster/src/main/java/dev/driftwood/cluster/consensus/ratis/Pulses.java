@@ -7,13 +7,19 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.ratis.util.Timestamp;
 
 /**
  * One round of heartbeats for groups at rest, in one message for each peer. A follower is at rest once it has said that
  * it holds the leader's whole log and knows it to be committed, so that a heartbeat could tell it nothing.
+ *
+ * <p>In a large cluster two nodes share few groups, so sharing messages saves little. What does is that a group which has
+ * been quiet for a while also sleeps: its timers are stopped until a later round. That is added to the time that it
+ * takes to replace a leader which has fallen silent, though not one whose port is closed.
  *
  * <p>Why this is safe: a pulse moves two timers and nothing else. They are the follower's election timer and the
  * leader's record of when it was last answered, and neither votes, commits nor reads rely on a timer.
@@ -28,14 +34,24 @@ public final class Pulses {
     private final Host host;
     private final Map<NodeId, Map<Integer, Sleeper>> sleepers = new HashMap<>();
 
-    private record Sleeper(Rest rest, Follower follower) {}
+    private final Duration sleep;
 
-    public Pulses(Host host) {
+    private record Sleeper(Rest rest, Follower follower, Timestamp lastAnswer) {}
+
+    /** @param sleep how much later than the next round comes the one that quiet groups wait for */
+    public Pulses(Host host, Duration sleep) {
+        this.sleep = sleep;
         this.host = host;
     }
 
-    void add(NodeId peer, Rest rest, Follower follower) {
-        sleepers.computeIfAbsent(peer, _ -> new HashMap<>()).put(rest.getGroup(), new Sleeper(rest, follower));
+    void add(NodeId peer, Rest rest, Follower follower, boolean isQuiet) {
+        Rest told = isQuiet
+                ? rest.toBuilder().setSleepMillis((int) sleep.toMillis()).build()
+                : rest;
+        sleepers.computeIfAbsent(peer, _ -> new HashMap<>())
+                .put(
+                        rest.getGroup(),
+                        new Sleeper(told, follower, follower.info().getLastRpcResponseTime()));
     }
 
     /** Ends the round, without waiting for any peer. */
@@ -70,7 +86,11 @@ public final class Pulses {
             for (Rest confirmed : reply.getGroupsList()) {
                 Sleeper sleeper = groups.get(confirmed.getGroup());
                 if (sleeper != null && isFit(host)) {
-                    sleeper.follower().answered();
+                    // An append that has been answered meanwhile may have woken the follower again.
+                    Hush.expectNoAnswer(
+                            sleeper.follower().info(),
+                            sleeper.lastAnswer(),
+                            Duration.ofMillis(confirmed.getSleepMillis()));
                 }
             }
         } catch (CallFailed _) {

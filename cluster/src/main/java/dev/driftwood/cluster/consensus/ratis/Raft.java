@@ -4,7 +4,9 @@ import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.Roster;
@@ -111,6 +113,7 @@ public final class Raft implements AutoCloseable {
             division = server.getDivision(groupId);
             Hush.stopPauseMonitor(server);
             Hush.stopPollingForCommits(division);
+            Hush.finishAppendsInPlace(division);
             checkCarriesOnFrom(applied, division.getRaftLog());
             folder.syncParents();
         } catch (IOException | RuntimeException e) {
@@ -187,6 +190,11 @@ public final class Raft implements AutoCloseable {
         }
     }
 
+    /** Waits for the leader to send that entry. */
+    public boolean awaitHeld(LogPosition committed, Deadline deadline) {
+        return Alarms.awaitUntil(() -> holds(committed), inbound::nextAppend, deadline);
+    }
+
     public boolean awaitApplied(long index, Deadline deadline) {
         return applier.awaitApplied(index, deadline);
     }
@@ -219,7 +227,17 @@ public final class Raft implements AutoCloseable {
 
     /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code pulses}. */
     public void beatEarly(Pulses pulses) {
-        outbound.beatEarly(pulses);
+        outbound.beatEarly(pulses, isQuiet());
+    }
+
+    /** Whether it has applied nothing for a while. */
+    public boolean isQuiet() {
+        return applier.isQuiet();
+    }
+
+    /** Sends the peer what it lacks now, even if it is the one that the group can do without. */
+    public void hurry(NodeId peer) {
+        outbound.hurry(peer);
     }
 
     /** Takes a pulse for a heartbeat, if this replica stands where its leader thinks. */
@@ -227,13 +245,16 @@ public final class Raft implements AutoCloseable {
         return inbound.confirm(leader, rest);
     }
 
-    /** Whether, as far as this leader knows, the peer has synced all that is committed. */
+    /** Whether, as far as this leader knows, the peer has synced all that is committed, or can do at once. */
     public boolean isUpToDate(NodeId peer) {
-        return outbound.hasSynced(peer, division.getRaftLog().getLastCommittedIndex());
+        return outbound.keepsUp(peer, division.getRaftLog().getLastCommittedIndex());
     }
 
-    /** Appends one entry, and waits until it is applied or this replica stops leading. Returns the commands' results. */
-    public List<ByteString> commit(Batch batch) throws NotApplied, OutcomeUnknown {
+    /**
+     * Appends one entry. The commands' results, or a {@link GroupFailure}, follow on one of Ratis's threads, once the
+     * entry is applied or this replica stops leading.
+     */
+    public CompletableFuture<List<ByteString>> commit(Batch batch) {
         var proposed = new Applier.Proposed(batch);
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)
@@ -244,17 +265,19 @@ public final class Raft implements AutoCloseable {
                 .setMessage(proposed)
                 .build();
         // Straight to the division: the server would pass it through another thread first.
-        Optional<String> failure =
-                failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
-        if (proposed.results.size() == batch.getCommandsCount()) {
-            return proposed.results;
+        return failureOf(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+                .thenCompose(failure -> proposed.results.size() == batch.getCommandsCount()
+                        ? CompletableFuture.completedFuture(proposed.results)
+                        : CompletableFuture.failedFuture(fateOf(proposed, failure)));
+    }
+
+    private GroupFailure fateOf(Applier.Proposed proposed, Optional<String> failure) {
+        if (!proposed.reachedLog) {
+            return new NotApplied("this node does not lead " + state.context().group());
         }
-        if (proposed.reachedLog) {
-            log.debug("An entry of {} is in doubt: {}", state.context().group(), failure);
-            throw new OutcomeUnknown(
-                    "the leader of " + state.context().group() + " lost its place before a majority answered");
-        }
-        throw new NotApplied("this node does not lead " + state.context().group());
+        log.debug("An entry of {} is in doubt: {}", state.context().group(), failure);
+        return new OutcomeUnknown(
+                "the leader of " + state.context().group() + " lost its place before a majority answered");
     }
 
     /** Changes the members, unless they are no longer those of {@code from}. It waits for a newcomer to get the log. */
@@ -277,6 +300,7 @@ public final class Raft implements AutoCloseable {
     }
 
     public boolean handOver(NodeId successor) {
+        hurry(successor);
         var request = new TransferLeadershipRequest(
                 client,
                 server.getId(),
@@ -328,17 +352,21 @@ public final class Raft implements AutoCloseable {
     }
 
     private boolean succeeds(String what, Submission submission) {
-        Optional<String> failure = failureOf(submission);
+        Optional<String> failure = failureOf(submission).join();
         failure.ifPresent(why -> log.info("{} could not {}: {}", state.context().group(), what, why));
         return failure.isEmpty();
     }
 
-    private static Optional<String> failureOf(Submission submission) {
+    private static CompletableFuture<Optional<String>> failureOf(Submission submission) {
         try {
-            RaftClientReply reply = submission.submit().join();
-            return reply.isSuccess() ? Optional.empty() : Optional.of(String.valueOf(reply.getException()));
+            return submission
+                    .submit()
+                    .thenApply(reply -> reply.isSuccess()
+                            ? Optional.<String>empty()
+                            : Optional.of(String.valueOf(reply.getException())))
+                    .exceptionally(failure -> Optional.of(failure.toString()));
         } catch (IOException | RuntimeException e) {
-            return Optional.of(e.toString());
+            return CompletableFuture.completedFuture(Optional.of(e.toString()));
         }
     }
 }

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ public final class LocalReplica implements Replica {
     private final ReplicaFolder folder;
     private final State state;
     private final Raft raft;
-    private final Proposer proposer = new Proposer(this::commit);
+    private final Proposer proposer;
     private final ReadBarrier barrier;
     private final Compaction compaction;
     private final SnapshotReceiver snapshots;
@@ -63,6 +64,7 @@ public final class LocalReplica implements Replica {
             state.close();
             throw e;
         }
+        proposer = new Proposer(this::commit, host.thrift()::gap);
         barrier = new ReadBarrier(host, folder.group(), raft);
         compaction = new Compaction(state, raft);
         snapshots = new SnapshotReceiver(host, folder);
@@ -162,16 +164,19 @@ public final class LocalReplica implements Replica {
         state.close();
     }
 
-    private List<ByteString> commit(Batch batch) throws NotApplied, OutcomeUnknown {
-        if (!host.witnesses().awaitVouchedFor()) {
-            throw new NotApplied("the leader of " + group() + " cannot reach its witnesses");
+    private CompletableFuture<List<ByteString>> commit(Batch batch) {
+        if (!host.witnesses().isVouchedFor()) {
+            host.witnesses().reportSoon();
+            return CompletableFuture.failedFuture(
+                    new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
         long start = System.nanoTime();
-        List<ByteString> results = raft.commit(batch);
-        host.witnesses().reportSoon();
-        commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
-        batches.record(batch.getCommandsCount());
-        return results;
+        return raft.commit(batch).thenApply(results -> {
+            host.witnesses().reportSoon();
+            commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
+            batches.record(batch.getCommandsCount());
+            return results;
+        });
     }
 
     private void tell(Consumer<Replica> listener) {

@@ -7,6 +7,7 @@ import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Pulse;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
@@ -30,6 +31,12 @@ public record PeerService(Host host, Replicas replicas, Upkeep upkeep, Predicate
         host.transport().serve(Raft.MESSAGE, this::message);
         host.transport().serve(Pulses.RPC, this::pulse);
         host.transport().serve(Raft.SNAPSHOT, this::snapshot);
+        host.transport()
+                .serve(
+                        ReadBarrier.TERM,
+                        (request, _) -> Barrier.newBuilder()
+                                .setTerm(replica(request.getGroup()).term())
+                                .build());
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport()
                 .serve(
@@ -80,6 +87,7 @@ public record PeerService(Host host, Replicas replicas, Upkeep upkeep, Predicate
 
     private Status status(StatusRequest request) throws Refused {
         LocalReplica replica = replica(request.getGroup());
+        upkeep.stir();
         Roster roster = replica.context().roster();
         boolean fit = host.witnesses().isVouchedFor() && !host.shunsLeading();
         Optional<NodeId> preferred =

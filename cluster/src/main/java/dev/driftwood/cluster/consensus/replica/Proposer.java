@@ -1,27 +1,27 @@
 package dev.driftwood.cluster.consensus.replica;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Command;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Puts many commands in one entry, since an entry costs far more than a command. A lone command goes at once; those that
- * arrive while an entry is being committed share the next. Nothing ever waits for a timer.
+ * arrive while an entry is being committed share the next. While the node's cores are busy, a group with several writers
+ * also leaves a gap between its entries, so that more of them do.
  *
  * <p>Why a failure is named rightly: a command leaves the queue either into an entry or back to its caller, under one
  * lock. Only the second, or an entry that was refused before it reached the log, counts as not applied.
@@ -31,9 +31,12 @@ final class Proposer {
     /** Charged for each command on top of its bytes, which also covers its framing in an entry. */
     private static final int COMMAND_OVERHEAD_BYTES = 256;
 
+    private static final int WORTH_AN_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES / 4;
+
     @FunctionalInterface
     interface Log {
-        List<ByteString> commit(Batch batch) throws NotApplied, OutcomeUnknown;
+        /** Does not block. It fails with {@link NotApplied} if the entry will never be in a log. */
+        CompletableFuture<List<ByteString>> commit(Batch batch);
     }
 
     private record Waiting(Command command, CompletableFuture<ByteString> result) {
@@ -45,30 +48,37 @@ final class Proposer {
     private final Log log;
     private final Queue<Waiting> queue = new ArrayDeque<>();
     private long queuedBytes;
+
+    /** Whether an entry is on its way or about to be, after which the queue will be looked at again. */
     private boolean draining;
 
-    /** Held while an entry is on its way. Fair, so that a hand-over gets its turn under load. */
-    private final ReentrantLock turn = new ReentrantLock(true);
+    private volatile Deadline nextEntry = Deadline.after(Duration.ZERO);
 
-    Proposer(Log log) {
+    /** Held while an entry is on its way. Fair, so that a hand-over gets its turn under load. */
+    private final Semaphore turn = new Semaphore(1, true);
+
+    private final Supplier<Duration> gap;
+
+    Proposer(Log log, Supplier<Duration> gap) {
         this.log = log;
+        this.gap = gap;
     }
 
     ByteString propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         var waiting = new Waiting(command, new CompletableFuture<>());
-        enqueue(waiting);
-        try {
-            return waiting.result.get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof NotApplied refusal) {
-                throw refusal;
+        if (enqueue(waiting)) {
+            if (nextEntry.hasPassed() && !turn.hasQueuedThreads() && turn.tryAcquire()) {
+                commitNextEntry();
+            } else {
+                commitNextEntryLater();
             }
-            throw new OutcomeUnknown(
-                    String.valueOf(e.getCause() == null ? e : e.getCause().getMessage()));
+        }
+        try {
+            if (Alarms.await(waiting.result, deadline)) {
+                return resultOf(waiting.result);
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-        } catch (TimeoutException _) {
-            // As below.
         }
         if (withdraw(waiting)) {
             throw new NotApplied("the leader had no time for the command");
@@ -78,24 +88,34 @@ final class Proposer {
 
     /** Runs the action between two entries, so that giving up the lead leaves none in doubt. */
     boolean betweenEntries(BooleanSupplier action) {
-        turn.lock();
+        turn.acquireUninterruptibly();
         try {
             return action.getAsBoolean();
         } finally {
-            turn.unlock();
+            turn.release();
         }
     }
 
-    private synchronized void enqueue(Waiting waiting) throws NotApplied {
+    private static ByteString resultOf(CompletableFuture<ByteString> done) throws NotApplied, OutcomeUnknown {
+        if (!done.isCompletedExceptionally()) {
+            return done.resultNow();
+        }
+        if (done.exceptionNow() instanceof NotApplied refusal) {
+            throw refusal;
+        }
+        throw new OutcomeUnknown(String.valueOf(done.exceptionNow().getMessage()));
+    }
+
+    /** Returns whether the caller must see to the next entry. */
+    private synchronized boolean enqueue(Waiting waiting) throws NotApplied {
         if (queuedBytes + waiting.bytes() > MAX_QUEUED_BYTES) {
             throw new NotApplied("the leader has too many commands waiting");
         }
         queue.add(waiting);
         queuedBytes += waiting.bytes();
-        if (!draining) {
-            draining = true;
-            Thread.startVirtualThread(this::drain);
-        }
+        boolean first = !draining;
+        draining = true;
+        return first;
     }
 
     private synchronized boolean withdraw(Waiting waiting) {
@@ -104,28 +124,46 @@ final class Proposer {
         return queued;
     }
 
-    private void drain() {
-        while (betweenEntries(this::commitNextEntry)) {
-            // Until the queue is empty.
-        }
+    private void commitNextEntryLater() {
+        Thread.startVirtualThread(() -> {
+            if (!nextEntry.hasPassed()) {
+                nextEntry.pause(nextEntry.remaining());
+            }
+            turn.acquireUninterruptibly();
+            commitNextEntry();
+        });
     }
 
-    private boolean commitNextEntry() {
+    /** The caller has the turn, which is given up when the entry has ended. */
+    private void commitNextEntry() {
         List<Waiting> entry = takeEntry();
         if (entry.isEmpty()) {
-            return false;
+            turn.release();
+            return;
         }
         Batch.Builder batch = Batch.newBuilder();
         entry.forEach(waiting -> batch.addCommands(waiting.command));
-        try {
-            List<ByteString> results = log.commit(batch.build());
-            for (int i = 0; i < entry.size(); i++) {
-                entry.get(i).result.complete(results.get(i));
+        Deadline afterGap = Deadline.after(gap.get());
+        var _ = log.commit(batch.build()).whenComplete((results, failure) -> {
+            turn.release();
+            if (endEntry(entry.size(), afterGap)) {
+                commitNextEntryLater();
             }
-        } catch (GroupFailure | RuntimeException e) {
-            entry.forEach(waiting -> waiting.result.completeExceptionally(e));
+            for (int i = 0; i < entry.size(); i++) {
+                var _ = failure == null
+                        ? entry.get(i).result.complete(results.get(i))
+                        : entry.get(i).result.completeExceptionally(failure);
+            }
+        });
+    }
+
+    /** Returns whether more commands are waiting. A lone writer would gain no company by a gap, nor would a backlog. */
+    private synchronized boolean endEntry(int commands, Deadline afterGap) {
+        draining = !queue.isEmpty();
+        if ((draining || commands > 1) && queuedBytes < WORTH_AN_ENTRY_BYTES) {
+            nextEntry = afterGap;
         }
-        return true;
+        return draining;
     }
 
     private synchronized List<Waiting> takeEntry() {

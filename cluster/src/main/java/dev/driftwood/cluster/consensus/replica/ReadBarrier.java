@@ -5,8 +5,6 @@ import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.BarrierRequest;
-import dev.driftwood.cluster.consensus.wire.Status;
-import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
@@ -35,17 +33,23 @@ final class ReadBarrier {
     static final Rpc<BarrierRequest, Barrier> RPC =
             Rpc.of("raft.barrier", Lane.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
 
+    static final Rpc<BarrierRequest, Barrier> TERM =
+            Rpc.of("raft.term", Lane.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
+
     private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
     /** A follower that needs longer than this is behind, and another replica had better answer. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(250);
 
     private static final int MOST_ENTRIES_BEHIND = 64;
-    private static final Duration FIRST_LOOK_AGAIN = Duration.ofNanos(200_000);
+    private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(100);
 
     private final Host host;
     private final GroupId group;
     private final Raft raft;
-    private final SharedRounds<LogPosition> rounds = new SharedRounds<>(this::round);
+    private final SharedRounds<LogPosition> rounds = new SharedRounds<>(() -> round(Deadline.after(ROUND_TIMEOUT)));
+
+    /** The voter that last made a majority with this leader, and so is asked alone. */
+    private volatile Optional<NodeId> seconder = Optional.empty();
 
     ReadBarrier(Host host, GroupId group, Raft raft) {
         this.host = host;
@@ -55,12 +59,14 @@ final class ReadBarrier {
 
     /** Waits until the state holds every write that was saved before this call. Returns false if it cannot be sure. */
     boolean pass(Deadline deadline) {
-        return rounds.await(deadline).isPresent();
+        return rounds.await(deadline, () -> round(deadline.atMost(ROUND_TIMEOUT)))
+                .isPresent();
     }
 
     /** Answers a follower. */
     Barrier grant(NodeId follower, BarrierRequest request) throws CallFailed.Refused {
-        return confirmedCommit(Map.of(follower, request.getTerm()))
+        raft.hurry(follower);
+        return confirmedCommit(Map.of(follower, request.getTerm()), Deadline.after(ROUND_TIMEOUT))
                 .map(commit -> Barrier.newBuilder()
                         .setTerm(commit.term())
                         .setIndex(commit.index())
@@ -68,51 +74,47 @@ final class ReadBarrier {
                 .orElseThrow(() -> new CallFailed.Refused("this node cannot confirm that it leads " + group));
     }
 
-    private Optional<LogPosition> round() {
+    private Optional<LogPosition> round(Deadline deadline) {
         Optional<NodeId> leader = raft.leader();
         if (leader.isEmpty()) {
             return Optional.empty();
         }
         if (leader.get().equals(host.self())) {
-            return confirmedCommit(Map.of())
-                    .filter(commit -> raft.awaitApplied(commit.index(), Deadline.after(ROUND_TIMEOUT)));
+            return confirmedCommit(Map.of(), deadline).filter(commit -> raft.awaitApplied(commit.index(), deadline));
         }
         try {
             var request = BarrierRequest.newBuilder().setGroup(group.value()).setTerm(raft.term());
-            Barrier barrier = host.transport().call(leader.get(), RPC, request.build(), Deadline.after(ROUND_TIMEOUT));
+            Barrier barrier = host.transport().call(leader.get(), RPC, request.build(), deadline);
             var commit = new LogPosition(barrier.getTerm(), barrier.getIndex());
-            return catchUp(leader.get(), commit) ? Optional.of(commit) : Optional.empty();
+            return catchUp(leader.get(), commit, deadline.atMost(CATCH_UP_TIMEOUT))
+                    ? Optional.of(commit)
+                    : Optional.empty();
         } catch (CallFailed _) {
             return Optional.empty();
         }
     }
 
     /** The barrier doubles as a heartbeat. Otherwise the last write would be applied here only with the next one. */
-    private boolean catchUp(NodeId leader, LogPosition commit) throws CallFailed {
+    private boolean catchUp(NodeId leader, LogPosition commit, Deadline deadline) throws CallFailed {
         if (raft.awaitApplied(commit.index(), Deadline.after(Duration.ZERO))) {
             return true;
         }
-        if (raft.end().index() + MOST_ENTRIES_BEHIND < commit.index()) {
+        if (raft.end().index() + MOST_ENTRIES_BEHIND < commit.index() || !raft.awaitHeld(commit, deadline)) {
             return false;
-        }
-        Deadline deadline = Deadline.after(CATCH_UP_TIMEOUT);
-        for (Duration wait = FIRST_LOOK_AGAIN; !raft.holds(commit); wait = wait.plus(wait.dividedBy(2))) {
-            if (!deadline.pause(wait)) {
-                return false;
-            }
         }
         raft.hear(leader, commit.term(), commit);
         return raft.awaitApplied(commit.index(), deadline);
     }
 
     /** @param termsSeen of peers, read after the waiting reads had arrived */
-    private Optional<LogPosition> confirmedCommit(Map<NodeId, Long> termsSeen) {
-        return raft.commitAsLeader().filter(commit -> isUnchallenged(commit.term(), termsSeen));
+    private Optional<LogPosition> confirmedCommit(Map<NodeId, Long> termsSeen, Deadline deadline) {
+        return raft.commitAsLeader().filter(commit -> isUnchallenged(commit.term(), termsSeen, deadline));
     }
 
-    private boolean isUnchallenged(long term, Map<NodeId, Long> termsSeen) {
+    private boolean isUnchallenged(long term, Map<NodeId, Long> termsSeen, Deadline deadline) {
         List<Set<NodeId>> electorates = raft.electorates();
-        if (isMajority(electorates, term, termsSeen)) {
+        if (isMajority(electorates, term, termsSeen)
+                || isMajority(electorates, term, askSeconder(deadline.atMost(PATIENCE_WITH_ONE_VOTER)))) {
             return true;
         }
         var others = new HashSet<NodeId>();
@@ -125,13 +127,26 @@ final class ReadBarrier {
         if (electorates.stream().allMatch(voters -> isMajorityOf(voters, trusted))) {
             others.retainAll(trusted);
         }
-        var request = StatusRequest.newBuilder().setGroup(group.value()).build();
-        Deadline deadline = Deadline.after(ROUND_TIMEOUT);
-        Poll<NodeId, Long> poll = Poll.of(others, voter -> {
-            Status status = host.transport().call(voter, LocalReplica.STATUS, request, deadline);
-            return status.getTerm();
-        });
-        return isMajority(electorates, term, poll.await(terms -> isMajority(electorates, term, terms), deadline));
+        Map<NodeId, Long> terms = Poll.<NodeId, Long>of(others, voter -> termOf(voter, deadline))
+                .await(answers -> isMajority(electorates, term, answers), deadline);
+        seconder = terms.keySet().stream()
+                .filter(voter -> isMajority(electorates, term, Map.of(voter, term)))
+                .findAny();
+        return isMajority(electorates, term, terms);
+    }
+
+    private Map<NodeId, Long> askSeconder(Deadline deadline) {
+        Optional<NodeId> voter = seconder;
+        try {
+            return voter.isPresent() ? Map.of(voter.get(), termOf(voter.get(), deadline)) : Map.of();
+        } catch (CallFailed _) {
+            return Map.of();
+        }
+    }
+
+    private long termOf(NodeId voter, Deadline deadline) throws CallFailed {
+        var request = BarrierRequest.newBuilder().setGroup(group.value()).build();
+        return host.transport().call(voter, TERM, request, deadline).getTerm();
     }
 
     private boolean isMajority(List<Set<NodeId>> electorates, long term, Map<NodeId, Long> termsSeen) {

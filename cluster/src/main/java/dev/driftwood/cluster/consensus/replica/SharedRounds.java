@@ -1,11 +1,9 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +22,37 @@ public final class SharedRounds<T> {
 
     /** The result of a round that begins after this call. Empty if the round has none, or the deadline comes first. */
     public Optional<T> await(Deadline deadline) {
+        var round = join();
         try {
-            return join().get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-            return Optional.empty();
+            return Alarms.await(round, deadline) ? round.join() : Optional.empty();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return Optional.empty();
-        } catch (ExecutionException e) {
-            throw new IllegalStateException(e.getCause());
+        }
+    }
+
+    /** The same, but if no round is under way, {@code alone} is the round, and runs on the caller's own thread. */
+    public Optional<T> await(Deadline deadline, Supplier<Optional<T>> alone) {
+        if (!claim()) {
+            return await(deadline);
+        }
+        try {
+            return alone.get();
+        } finally {
+            release();
+        }
+    }
+
+    private synchronized boolean claim() {
+        boolean idle = !running;
+        running = true;
+        return idle;
+    }
+
+    private synchronized void release() {
+        running = next != null;
+        if (running) {
+            Thread.startVirtualThread(this::runWhileWanted);
         }
     }
 

@@ -29,8 +29,15 @@ import java.util.concurrent.TimeUnit;
 public final class Upkeep implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(200);
 
-    /** Every second turn, which comes just before Ratis would send a heartbeat by itself. */
-    private static final Duration BEAT_INTERVAL = Duration.ofMillis(350);
+    /** Just under the time after which Ratis would send a heartbeat by itself. */
+    private static final Duration BEAT_INTERVAL = INTERVAL.multipliedBy(2);
+
+    private static final Duration QUIET_BEAT_INTERVAL = BEAT_INTERVAL.multipliedBy(4);
+
+    /** While every group is quiet, and nobody is looking for a leader. */
+    private static final Duration RESTING_INTERVAL = QUIET_BEAT_INTERVAL.dividedBy(2);
+
+    private static final Duration STIRRED_FOR = Duration.ofSeconds(2);
 
     /** A replica that the map does not name is kept while a leader calls on it, because the map may be behind. */
     private static final Duration UNCALLED_BEFORE_REMOVAL = Duration.ofSeconds(3);
@@ -60,6 +67,8 @@ public final class Upkeep implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("replica-upkeep").daemon().unstarted(() -> guard(this::run));
     private volatile boolean stopping;
+    private volatile Deadline stirredUntil = Deadline.after(STIRRED_FOR);
+    private volatile boolean resting;
     private Deadline nextBeat = Deadline.after(Duration.ZERO);
 
     public Upkeep(Host host, Replicas replicas, Inquiry inquiry) {
@@ -69,9 +78,20 @@ public final class Upkeep implements AutoCloseable {
     }
 
     public void start() {
-        host.maps().onChange(_ -> wakeUp.release());
+        host.maps().onChange(_ -> {
+            stir();
+            wakeUp.release();
+        });
         host.identity().onRetirement(this::stop);
         thread.start();
+    }
+
+    /** Says that something may be amiss, so that it is looked for soon and often. */
+    void stir() {
+        stirredUntil = Deadline.after(STIRRED_FOR);
+        if (resting) {
+            wakeUp.release();
+        }
     }
 
     /** A leader counts this node as one of the group, and so it should have a replica. */
@@ -102,7 +122,11 @@ public final class Upkeep implements AutoCloseable {
         while (!stopping) {
             beatTogether();
             guard(this::turn);
-            var _ = wakeUp.tryAcquire(INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            resting = stirredUntil.hasPassed()
+                    && replicas.all().stream()
+                            .allMatch(replica -> replica.raft().isQuiet());
+            Deadline nextTurn = Deadline.atNextMultipleOf(resting ? RESTING_INTERVAL : INTERVAL);
+            var _ = wakeUp.tryAcquire(nextTurn.remainingNanos(), TimeUnit.NANOSECONDS);
             wakeUp.drainPermits();
         }
     }
@@ -110,8 +134,9 @@ public final class Upkeep implements AutoCloseable {
     /** A heartbeat costs mostly for waking threads with cold caches, so all groups send theirs at the same moment. */
     private void beatTogether() {
         if (nextBeat.hasPassed()) {
-            nextBeat = Deadline.after(BEAT_INTERVAL);
-            var pulses = new Pulses(host);
+            nextBeat = Deadline.atNextMultipleOf(BEAT_INTERVAL);
+            long sleep = Deadline.atNextMultipleOf(QUIET_BEAT_INTERVAL).nanoTime() - nextBeat.nanoTime();
+            var pulses = new Pulses(host, Duration.ofNanos(sleep));
             replicas.all().forEach(replica -> replica.raft().beatEarly(pulses));
             pulses.send();
         }
@@ -186,6 +211,7 @@ public final class Upkeep implements AutoCloseable {
     }
 
     private void errand(GroupId group, Chore chore) {
+        stirredUntil = Deadline.after(STIRRED_FOR);
         if (onErrand.add(group)) {
             Thread.startVirtualThread(() -> {
                 guard(chore);

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Request;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.time.Duration;
@@ -131,7 +132,7 @@ public final class Router {
         throw new NotApplied("Cannot read from " + group + ": " + obstacle);
     }
 
-    /** The replica here, then the others in an order that spreads the load. Suspects only if there is nobody else. */
+    /** The replica here, then the leader, which need not catch up first, then the others. Suspects only as a last resort. */
     private List<NodeId> readers(GroupId group) {
         var others = new ArrayList<>(host.maps().current().holders(group));
         Collections.shuffle(others, ThreadLocalRandom.current());
@@ -140,8 +141,15 @@ public final class Router {
             readers.add(host.self());
             readers.add(leader);
         });
+        search(group)
+                .lastKnown()
+                .or(() -> host.maps()
+                        .current()
+                        .group(group)
+                        .map(Group::preferredLeader)
+                        .filter(others::contains))
+                .ifPresent(readers::add);
         readers.addAll(others);
-        search(group).lastKnown().ifPresent(readers::add);
         List<NodeId> trusted = readers.stream()
                 .filter(node -> !host.liveness().isSuspect(node))
                 .toList();

@@ -20,12 +20,21 @@ class ProposerTest {
     private final Semaphore begun = new Semaphore(0);
     private final Semaphore mayCommit = new Semaphore(0);
     private final List<String> logged = new CopyOnWriteArrayList<>();
-    private final Proposer proposer = new Proposer(batch -> {
-        batch.getCommandsList().forEach(command -> logged.add(command.getBody().toStringUtf8()));
-        begun.release();
-        mayCommit.acquireUninterruptibly();
-        return batch.getCommandsList().stream().map(Command::getBody).toList();
-    });
+    private final Proposer proposer = new Proposer(
+            batch -> {
+                batch.getCommandsList()
+                        .forEach(command -> logged.add(command.getBody().toStringUtf8()));
+                begun.release();
+                return CompletableFuture.supplyAsync(
+                        () -> {
+                            mayCommit.acquireUninterruptibly();
+                            return batch.getCommandsList().stream()
+                                    .map(Command::getBody)
+                                    .toList();
+                        },
+                        Thread::startVirtualThread);
+            },
+            () -> Duration.ZERO);
 
     @Test
     void aCommandThatIsGivenUpInTheQueueNeverReachesTheLogAndOneInTheLogIsInDoubt() throws Exception {

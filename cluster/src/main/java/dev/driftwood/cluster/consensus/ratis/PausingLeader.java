@@ -1,0 +1,55 @@
+package dev.driftwood.cluster.consensus.ratis;
+
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** A leader as its appender sees it: the real one, but for a pause after each of the appender's turns. */
+record PausingLeader(LeaderState leader, Runnable pause) implements LeaderState {
+    /** Ratis ends every turn with this, and would only note a follower that is slow. */
+    @Override
+    public void checkHealth(FollowerInfo follower) {
+        pause.run();
+    }
+
+    @Override
+    public void restart(LogAppender appender) {
+        leader.restart(appender);
+    }
+
+    @Override
+    public AppendEntriesRequestProto newAppendEntriesRequestProto(
+            FollowerInfo follower, List<LogEntryProto> entries, TermIndex previous, long callId) {
+        return leader.newAppendEntriesRequestProto(follower, entries, previous, callId);
+    }
+
+    @Override
+    public boolean onFollowerTerm(FollowerInfo follower, long term) {
+        return leader.onFollowerTerm(follower, term);
+    }
+
+    @Override
+    public void onFollowerCommitIndex(FollowerInfo follower, long index) {
+        leader.onFollowerCommitIndex(follower, index);
+    }
+
+    @Override
+    public void onFollowerSuccessAppendEntries(FollowerInfo follower) {
+        leader.onFollowerSuccessAppendEntries(follower);
+    }
+
+    @Override
+    public boolean isFollowerBootstrapping(FollowerInfo follower) {
+        return leader.isFollowerBootstrapping(follower);
+    }
+
+    @Override
+    public void onAppendEntriesReply(LogAppender appender, AppendEntriesReplyProto reply) {
+        leader.onAppendEntriesReply(appender, reply);
+    }
+}

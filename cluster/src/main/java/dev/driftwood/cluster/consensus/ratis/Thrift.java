@@ -1,0 +1,62 @@
+package dev.driftwood.cluster.consensus.ratis;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * How long this node's groups put off work so as to do it in fewer, larger steps. An entry costs about as much with
+ * twenty commands as with one, but waiting for company is only a loss while cores stand idle. So the wait grows for as
+ * long as the node's cores are busy, and soon vanishes when they are not. Thread-safe.
+ */
+public final class Thrift {
+    static final Duration LONGEST_GAP = Duration.ofMillis(25);
+    static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
+
+    private static final Duration STEP = Duration.ofMillis(5);
+    private static final Duration NEGLIGIBLE = Duration.ofMillis(1);
+    private static final double BUSY_ABOVE = 0.7;
+
+    private record Sample(long nanoTime, long cpuNanos, Duration gap) {}
+
+    private final LongSupplier nanoClock;
+    private final LongSupplier cpuClock;
+    private final int cores;
+    private volatile Sample last;
+
+    /** @param cpuClock the nanoseconds that all of the {@code cores} have worked for this node */
+    public Thrift(LongSupplier nanoClock, LongSupplier cpuClock, int cores) {
+        this.nanoClock = nanoClock;
+        this.cpuClock = cpuClock;
+        this.cores = cores;
+        last = new Sample(nanoClock.getAsLong(), cpuClock.getAsLong(), Duration.ZERO);
+    }
+
+    public static Thrift ofThisProcess() {
+        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return new Thrift(System::nanoTime, system::getProcessCpuTime, system.getAvailableProcessors());
+    }
+
+    /** The least time between two entries of a group that has more than one writer. */
+    public Duration gap() {
+        Sample before = last;
+        long now = nanoClock.getAsLong();
+        long elapsed = now - before.nanoTime;
+        if (elapsed < SAMPLE_INTERVAL.toNanos()) {
+            return before.gap;
+        }
+        long cpu = cpuClock.getAsLong();
+        boolean busy = (double) (cpu - before.cpuNanos) > BUSY_ABOVE * cores * (double) elapsed;
+        long gap = busy
+                ? Math.min(before.gap.plus(STEP).toNanos(), LONGEST_GAP.toNanos())
+                : before.gap.toNanos() >> Math.min(Long.SIZE - 1, elapsed / SAMPLE_INTERVAL.toNanos());
+        Sample next = new Sample(now, cpu, gap < NEGLIGIBLE.toNanos() ? Duration.ZERO : Duration.ofNanos(gap));
+        last = next;
+        return next.gap;
+    }
+
+    boolean isCalledFor() {
+        return !gap().isZero();
+    }
+}
