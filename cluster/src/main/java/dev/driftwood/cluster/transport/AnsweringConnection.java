@@ -107,9 +107,7 @@ final class AnsweringConnection extends Connection {
     /** The event loop may not wait for room. A caller that is not reading goes without, and times out. */
     private void refuseAtOnce(long call, CallFailed.Refused refusal) {
         if (channel.isWritable()) {
-            ByteBuf out = Frames.write(
-                    channel.alloc().buffer(), Frames.HEAD, call, headOf(refusal).build());
-            var _ = channel.writeAndFlush(Frames.writeHeader(out, Frames.BODY, call, 0));
+            signal(call, headOf(refusal).build());
         }
     }
 

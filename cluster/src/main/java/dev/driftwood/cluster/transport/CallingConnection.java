@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -24,16 +23,19 @@ import org.jspecify.annotations.Nullable;
  * <p>While the peer owes it anything, it watches for silence: first it pings, then it suspects the peer, and at last it
  * closes, so that the next call dials afresh rather than wait for TCP's backed-off retransmissions. Silence is counted
  * in ticks, not by the clock, so that this process's own pause is not held against the peer. An idle connection has no
- * timer and no traffic.
+ * timer and no traffic. The ticks also end calls at their deadlines, so a caller needs no timer of its own.
  */
 final class CallingConnection extends Connection {
-    private static final long TICK_MILLIS = 250;
+    /** A deadline nearer than this could fall before the next tick. */
+    private static final long IMMINENT_NANOS = 2 * Ticker.TICK.toNanos();
+
     private static final int TICKS_TO_PING = 2;
     private static final int TICKS_TO_SUSPECT = 6;
     private static final int TICKS_TO_CLOSE = 20;
 
     private final NodeId node;
     private final Peer peer;
+    private final Ticker ticker;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -43,16 +45,35 @@ final class CallingConnection extends Connection {
     /** Written by the event loop, and read by the caller once {@code ended} opens. */
     private static final class Call {
         final CountDownLatch ended = new CountDownLatch(1);
+        final Deadline deadline;
         Head head = Head.getDefaultInstance();
 
         @Nullable
         Arrival reply;
+
+        boolean hasExpired;
+
+        Call(Deadline deadline) {
+            this.deadline = deadline;
+        }
+
+        boolean isImminent() {
+            return deadline.remainingNanos() < IMMINENT_NANOS;
+        }
+
+        void expire() {
+            if (ended.getCount() > 0) {
+                hasExpired = true;
+                ended.countDown();
+            }
+        }
     }
 
-    CallingConnection(Channel channel, NodeId node, Peer peer) {
+    CallingConnection(Channel channel, NodeId node, Peer peer, Ticker ticker) {
         super(channel);
         this.node = node;
         this.peer = peer;
+        this.ticker = ticker;
     }
 
     boolean isOpen() {
@@ -66,7 +87,7 @@ final class CallingConnection extends Connection {
     <Q extends MessageLite, R extends MessageLite> Parcel<R> call(Rpc<Q, R> rpc, Parcel<Q> request, Deadline deadline)
             throws CallFailed {
         long id = lastCall.incrementAndGet();
-        var call = new Call();
+        var call = new Call(deadline);
         calls.put(id, call);
         try {
             markAs(rpc.lane());
@@ -75,7 +96,7 @@ final class CallingConnection extends Connection {
             if (!send(id, head, request, deadline)) {
                 throw new CallFailed.NotSent(describe(rpc, isOpen() ? "it is not reading" : "the connection closed"));
             }
-            if (!call.ended.await(deadline.remainingNanos(), NANOSECONDS)) {
+            if (!awaitEnd(call)) {
                 throw new CallFailed.NoReply(describe(rpc, "no reply in time"));
             }
             return outcome(rpc, call);
@@ -87,6 +108,15 @@ final class CallingConnection extends Connection {
         } finally {
             calls.remove(id);
         }
+    }
+
+    /** Returns false if the deadline came first. */
+    private static boolean awaitEnd(Call call) throws InterruptedException {
+        if (call.isImminent()) {
+            return call.ended.await(call.deadline.remainingNanos(), NANOSECONDS);
+        }
+        call.ended.await();
+        return !call.hasExpired;
     }
 
     /** Asks for a sign of life, unless one is awaited already. */
@@ -158,21 +188,20 @@ final class CallingConnection extends Connection {
     private void expectAnswer() {
         owesAnswer = true;
         if (watching.compareAndSet(false, true)) {
-            scheduleTick();
+            ticker.watch(this);
         }
     }
 
-    private void scheduleTick() {
-        if (isOpen()) {
-            var _ = channel.eventLoop().schedule(this::tick, TICK_MILLIS, MILLISECONDS);
-        }
-    }
-
-    private void tick() {
+    void tick() {
         watching.set(false);
-        if (!owesAnswer && calls.isEmpty()) {
+        if (!isOpen() || (!owesAnswer && calls.isEmpty())) {
             silentTicks = 0;
             return;
+        }
+        for (Call call : calls.values()) {
+            if (call.isImminent()) {
+                var _ = channel.eventLoop().schedule(call::expire, call.deadline.remainingNanos(), NANOSECONDS);
+            }
         }
         silentTicks++;
         if (silentTicks == TICKS_TO_PING) {

@@ -1,10 +1,10 @@
 package dev.driftwood.cluster.transport;
 
 import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,17 +25,18 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
         permits CallingConnection, AnsweringConnection {
     private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
-    /** All that a peer which has stopped reading can cost, beyond the kernel's buffers. */
-    private static final int MAX_UNSENT_BYTES = 4 * Frames.MAX_PAYLOAD_BYTES;
+    /** Smaller frames are made on the heap, which costs a virtual thread far less than the pool does. */
+    private static final int POOLED_FROM_BYTES = 4096;
 
     private static final int MAX_PARCEL_BYTES = 1 << 30;
 
     final Channel channel;
-    private final Budget unsent = new Budget("unsent frames", MAX_UNSENT_BYTES);
+    private final Outlet outlet;
     private final AtomicBoolean marked = new AtomicBoolean();
 
     Connection(Channel channel) {
         this.channel = channel;
+        this.outlet = new Outlet(channel);
     }
 
     abstract void onHead(long call, Head head);
@@ -80,22 +82,21 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
             int payloadBytes = (int) Math.min(left, Frames.MAX_PAYLOAD_BYTES);
             int bytes =
                     Frames.HEADER_BYTES + payloadBytes + (first ? Frames.HEADER_BYTES + head.getSerializedSize() : 0);
-            var room = unsent.take(bytes, deadline);
-            if (room.isEmpty() || !channel.isActive()) {
-                room.ifPresent(Budget.Lease::close);
+            var room = outlet.awaitRoom(bytes, deadline);
+            if (room.isEmpty()) {
                 if (!first) {
                     signal(Frames.ABANDON, call);
                 }
                 return false;
             }
-            ByteBuf out = channel.alloc().directBuffer(bytes);
+            ByteBuf out = buffer(bytes);
             if (first) {
                 Frames.write(out, Frames.HEAD, call, head);
             }
             Frames.writeHeader(out, Frames.BODY, call, payloadBytes);
             int fromMessage = copy(message, out, payloadBytes);
             copy(attachment, out, payloadBytes - fromMessage);
-            var _ = channel.writeAndFlush(out).addListener(_ -> room.get().close());
+            outlet.write(out, room);
             left -= payloadBytes;
         }
         return true;
@@ -103,7 +104,19 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
     /** Sends a frame that has no payload, without waiting. */
     final void signal(byte kind, long call) {
-        var _ = channel.writeAndFlush(Frames.writeHeader(channel.alloc().buffer(Frames.HEADER_BYTES), kind, call, 0));
+        outlet.write(Frames.writeHeader(buffer(Frames.HEADER_BYTES), kind, call, 0), Optional.empty());
+    }
+
+    /** Sends a head with an empty body, without waiting. */
+    final void signal(long call, Head head) {
+        ByteBuf out = Frames.write(buffer(2 * Frames.HEADER_BYTES + head.getSerializedSize()), Frames.HEAD, call, head);
+        outlet.write(Frames.writeHeader(out, Frames.BODY, call, 0), Optional.empty());
+    }
+
+    private ByteBuf buffer(int bytes) {
+        return bytes < POOLED_FROM_BYTES
+                ? Unpooled.wrappedBuffer(new byte[bytes]).clear()
+                : channel.alloc().directBuffer(bytes);
     }
 
     final void close() {

@@ -22,13 +22,16 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** The Netty plumbing: listens, dials, and hands a channel over as a connection once its handshake is done. */
@@ -54,6 +57,7 @@ final class Sockets implements AutoCloseable {
     private final Consumer<Party> onIntroduction;
     private final Counter rejections;
     private final EventLoopGroup loops;
+    private final Map<EventExecutor, Ticker> tickers = new ConcurrentHashMap<>();
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private final InetSocketAddress source;
     private final Party self;
@@ -161,7 +165,8 @@ final class Sockets implements AutoCloseable {
                 result.completeExceptionally(new IOException("another member, " + other.node() + ", answers there"));
                 var _ = channel.close();
             } else {
-                var connection = new CallingConnection(channel, other.node(), peer);
+                var connection = new CallingConnection(
+                        channel, other.node(), peer, tickers.computeIfAbsent(channel.eventLoop(), Ticker::new));
                 channel.pipeline().addLast(connection);
                 peer.heard();
                 result.complete(connection);

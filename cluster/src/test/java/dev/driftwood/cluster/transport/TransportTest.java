@@ -109,6 +109,22 @@ class TransportTest {
     }
 
     @Test
+    void aHandlerThatNeverAnswersHoldsNoCallerPastItsDeadline() {
+        var never = new CountDownLatch(1);
+        server.serve(CUSTOM, (request, _) -> {
+            never.await();
+            return request;
+        });
+        var deadline = Deadline.after(Duration.ofMillis(1200));
+
+        assertThatThrownBy(() -> client.call(server.self(), CUSTOM, HELLO, deadline))
+                .isInstanceOf(CallFailed.NoReply.class)
+                .hasMessageContaining("in time");
+        assertThat(deadline.hasPassed()).isTrue();
+        never.countDown();
+    }
+
+    @Test
     void aPeerThatDiesWithACallInHandFailsItAtOnceAsUnanswered() throws Exception {
         var arrived = new CountDownLatch(1);
         var never = new CountDownLatch(1);

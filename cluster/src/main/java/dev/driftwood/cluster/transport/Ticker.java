@@ -1,0 +1,34 @@
+package dev.driftwood.cluster.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One event loop's timer for all its connections that are owed an answer. Setting a timer for each call would wake a
+ * thread twice for each, and nearly every call is answered long before it matters. Thread-safe.
+ */
+final class Ticker {
+    static final Duration TICK = Duration.ofMillis(250);
+
+    private final Set<CallingConnection> watched = ConcurrentHashMap.newKeySet();
+
+    Ticker(EventExecutor loop) {
+        var _ = loop.scheduleWithFixedDelay(this::tick, TICK.toNanos(), TICK.toNanos(), NANOSECONDS);
+    }
+
+    /** Asks for the next tick only. */
+    void watch(CallingConnection connection) {
+        watched.add(connection);
+    }
+
+    private void tick() {
+        for (CallingConnection connection : watched.toArray(CallingConnection[]::new)) {
+            watched.remove(connection);
+            connection.tick();
+        }
+    }
+}
