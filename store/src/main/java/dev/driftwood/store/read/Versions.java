@@ -27,6 +27,7 @@ public final class Versions {
 
     private final Shards shards;
     private final Cache<Pin, Layout> layouts;
+    private final SharedLookUps<ObjectName, Optional<ObjectVersion>> current = new SharedLookUps<>(this::lookUp);
 
     record Pin(ObjectName name, long version) {}
 
@@ -43,6 +44,10 @@ public final class Versions {
     }
 
     public Optional<ObjectVersion> open(ObjectName name, Deadline deadline) {
+        return current.get(name, deadline);
+    }
+
+    private Optional<ObjectVersion> lookUp(ObjectName name, Deadline deadline) {
         Located located = shards.locate(name.hash(), request(new Pin(name, 0), 0), deadline);
         if (!located.hasVersion()) {
             return Optional.empty();
