@@ -43,6 +43,8 @@ public final class Slot implements AutoCloseable {
     private final long warmEnd;
     private long size;
     private boolean hugePages;
+    private long warmBytes;
+    private int windowsUsed;
 
     public Slot(Image image, WrittenPages written) {
         this.image = image;
@@ -57,6 +59,7 @@ public final class Slot implements AutoCloseable {
     }
 
     public MemorySegment window(int index) {
+        windowsUsed = Math.max(windowsUsed, index + 1);
         return mapping.bytes().asSlice(GUEST_BYTES + (long) index * WINDOW_BYTES, WINDOW_BYTES);
     }
 
@@ -113,9 +116,11 @@ public final class Slot implements AutoCloseable {
     public void reset() {
         long reach = size + SCRATCH_BYTES;
         boolean coldPages = false;
+        warmBytes = 0;
         for (Range candidate : candidatesBelow(reach)) {
             coldPages |= candidate.end() > warmEnd;
             for (long page = candidate.start(); page < Math.min(candidate.end(), warmEnd); page += PAGE_BYTES) {
+                warmBytes += PAGE_BYTES;
                 if (!image.matches(bytes, page)) {
                     image.restore(bytes, page);
                 }
@@ -125,6 +130,11 @@ public final class Slot implements AutoCloseable {
             mapping.release(new Range(warmEnd, GUEST_BYTES));
         }
         size = 0;
+    }
+
+    /** The most that it can have kept resident at its last {@link #reset}. */
+    public long idleBytes() {
+        return warmBytes + (long) windowsUsed * WINDOW_BYTES;
     }
 
     @Override

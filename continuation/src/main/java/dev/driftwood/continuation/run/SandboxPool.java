@@ -13,6 +13,7 @@ final class SandboxPool {
     private static final int SPACING = 16;
 
     private final AtomicReferenceArray<Sandbox> idle = new AtomicReferenceArray<>(PLACES * SPACING);
+    private final Spares spares = new Spares();
     private final Supplier<Sandbox> fresh;
 
     SandboxPool(Supplier<Sandbox> fresh) {
@@ -26,7 +27,8 @@ final class SandboxPool {
                 return found;
             }
         }
-        return fresh.get();
+        Sandbox spare = spares.take();
+        return spare != null ? spare : fresh.get();
     }
 
     void giveBack(Sandbox sandbox) {
@@ -36,7 +38,9 @@ final class SandboxPool {
                 return;
             }
         }
-        sandbox.slot.close();
+        if (!spares.keep(sandbox)) {
+            sandbox.slot.close();
+        }
     }
 
     private static int place(int probe) {
