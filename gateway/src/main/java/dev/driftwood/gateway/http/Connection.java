@@ -85,6 +85,7 @@ final class Connection implements Runnable {
 
     /** Closing with unread input would reset the connection, and could destroy the response on its way. */
     private void linger() throws IOException {
+        outbox.drain();
         var _ = channel.shutdownOutput();
         long end = System.nanoTime() + limits.linger().toNanos();
         for (long left = limits.linger().toNanos(); left > 0; left = end - System.nanoTime()) {

@@ -16,10 +16,12 @@ import java.time.Duration;
 final class Outbox {
     private final Channel channel;
     private final Duration stall;
+    private ChannelFuture sent;
 
     Outbox(Channel channel, Duration stall) {
         this.channel = channel;
         this.stall = stall;
+        this.sent = channel.newSucceededFuture();
     }
 
     boolean isEncrypted() {
@@ -28,10 +30,21 @@ final class Outbox {
 
     /** Returns or throws only once Netty has let go of the messages, so they may borrow the caller's memory. */
     void send(Object... messages) throws IOException {
+        post(messages);
+        drain();
+    }
+
+    /** Waits only for the messages before these, which saves the thread a sleep. They must own their memory. */
+    void post(Object... messages) throws IOException {
+        drain();
         for (int i = 0; i < messages.length - 1; i++) {
             var _ = channel.write(messages[i], channel.voidPromise());
         }
-        ChannelFuture sent = channel.writeAndFlush(messages[messages.length - 1]);
+        sent = channel.writeAndFlush(messages[messages.length - 1]);
+    }
+
+    /** Waits until the socket has taken everything. */
+    void drain() throws IOException {
         if (!sent.awaitUninterruptibly(stall.toMillis())) {
             channel.close().awaitUninterruptibly();
             sent.awaitUninterruptibly();

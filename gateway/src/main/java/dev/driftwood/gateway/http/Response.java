@@ -3,7 +3,6 @@ package dev.driftwood.gateway.http;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 
 /** A status and headers, and a body. */
 public final class Response {
@@ -30,8 +29,7 @@ public final class Response {
     }
 
     public static Response of(int status, String contentType, byte[] body) {
-        return streamed(status, body.length, out -> out.write(ByteBuffer.wrap(body)))
-                .with("Content-Type", contentType);
+        return streamed(status, body.length, out -> out.writeWhole(body)).with("Content-Type", contentType);
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.driftwood.gateway.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultFileRegion;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
 
 /** A response body on its way out. Each write blocks until the socket has taken it, and only borrows its bytes. */
 public final class ResponseBody {
+    /** A connection may hold this much after its handler has given its memory back. */
+    private static final int MAX_POSTED_BYTES = Inbox.NARROW_WINDOW_BYTES;
+
     private final Outbox outbox;
     private final Supplier<HttpResponse> head;
     private final long length;
@@ -25,6 +29,16 @@ public final class ResponseBody {
 
     public void write(ByteBuffer bytes) throws IOException {
         send(Unpooled.wrappedBuffer(bytes), bytes.remaining());
+    }
+
+    /** Takes over the array, which is all of the body. */
+    void writeWhole(byte[] body) throws IOException {
+        if (body.length > MAX_POSTED_BYTES) {
+            write(ByteBuffer.wrap(body));
+        } else {
+            sent = body.length;
+            outbox.post(head.get(), new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));
+        }
     }
 
     /** Whether {@link #transfer} may be used. Under TLS, every byte must pass through this process. */
