@@ -24,6 +24,12 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
     /** A pull that has begun is thought over again only if what is left of it costs this much. */
     private static final long REGRET_NANOS = Duration.ofMillis(50).toNanos();
 
+    /**
+     * Moving a short leg costs about as much CPU as running it, and is done on old quotes. So one whose bytes are here
+     * stays unless it would lose this much.
+     */
+    private static final long SHORT_LEGS_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+
     private record Choice(Place place, Offer offer, double cost) {}
 
     @Override
@@ -38,13 +44,15 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         }
         Forecast leg = journey.forecast().within(read);
         double sharers = read.objectBytes() <= market.cacheBytes() ? demand.sharersOf(read.key()) : 1;
-        var prices = new Prices(leg, read.objectBytes(), rest.estimatedBytes(), sharers);
+        // Sizing a continuation takes a look at every page, so that waits until it might move.
+        var prices = new Prices(leg, read.objectBytes(), 0, sharers);
 
         Choice best = new Choice(Place.HERE, here, prices.run(here));
+        long bearable = leg.isShort() && here.quote().getHasBytes() ? SHORT_LEGS_PATIENCE_NANOS : 0;
+        boolean isDear = isLegNew ? best.cost() > bearable : best.cost() - prices.waitForCore(here) > REGRET_NANOS;
         // A heap that is larger than the data stays where it is.
-        boolean isLight = prices.continuationBytes() < leg.readBytes();
-        boolean isDear = isLegNew ? best.cost() > 0 : best.cost() - prices.waitForCore(here) > REGRET_NANOS;
-        if (isLight && isDear) {
+        if (isDear && rest.estimatedBytes() < leg.readBytes()) {
+            prices = new Prices(leg, read.objectBytes(), rest.estimatedBytes(), sharers);
             best = cheapest(best, market.holders(read.key()), read, prices, journey);
             if (!leg.isShort() && prices.queueing(best.offer()) > NEGLIGIBLE_NANOS) {
                 best = cheapest(best, market.bystanders(read.key()), read, prices, journey);

@@ -151,7 +151,7 @@ public final class Journey {
                     .setKey(leg.key().substring(0, Math.min(leg.key().length(), MAX_KEY_CHARS)))
                     .setNode(here.node())
                     .setPlacement(placement)
-                    .setContinuationBytes(shipped ? arrivedBytes : rest.estimatedBytes())
+                    .setContinuationBytes(shipped ? arrivedBytes : pulled ? rest.estimatedBytes() : 0)
                     .setAtMicros(elapsedMicros())
                     .build());
         }
