@@ -29,8 +29,6 @@
     <driftwood.home>${maven.multiModuleProjectDirectory}</driftwood.home>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
-    <!-- Test classes that run at once, each in its own JVM. The launcher sets it from the core count. -->
-    <test.forks>1</test.forks>
   </properties>
 
   <dependencyManagement>
@@ -116,7 +114,6 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>@${driftwood.home}/jvm.options -Ddriftwood.home=${driftwood.home}</argLine>
-          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
@@ -135,6 +132,29 @@
   </build>
 
   <profiles>
+    <!-- Leaves in each module what scripts/run_tests.sh needs to run its tests outside Maven. -->
+    <profile>
+      <id>suite</id>
+      <dependencies>
+        <dependency><groupId>org.junit.platform</groupId><artifactId>junit-platform-console</artifactId><scope>test</scope></dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals><goal>build-classpath</goal></goals>
+                <configuration><outputFile>${project.build.directory}/test-classpath</outputFile></configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
     <!-- Error Prone, NullAway and javac's own warnings, all as errors. -->
     <profile>
       <id>lint</id>
