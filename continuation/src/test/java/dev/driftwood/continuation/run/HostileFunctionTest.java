@@ -64,6 +64,13 @@ class HostileFunctionTest {
     }
 
     @Test
+    void aTrapNamesTheSameStackOnEachEngineAndAfterAMove() {
+        Failed failed = failure(bothWays(Guests.c("crash"), Runs.inputs("{\"source\": \"b/one\"}")));
+
+        assertThat(failed.stderr()).containsSubsequence("at poke\n", "at visit\n", "main\n");
+    }
+
+    @Test
     void recursionEndsAtTheSameDepthWhetherOrNotItHasBeenCompiled() {
         String recursive = """
                 (func $down (param $n i32)
