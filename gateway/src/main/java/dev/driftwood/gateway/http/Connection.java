@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -67,6 +68,7 @@ final class Connection implements Runnable {
             HttpResponseStatus status = switch (head.decoderResult().cause()) {
                 case TooLongHttpLineException _ -> HttpResponseStatus.REQUEST_URI_TOO_LONG;
                 case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
+                case ReadTimeoutException _ -> HttpResponseStatus.REQUEST_TIMEOUT;
                 case null, default -> HttpResponseStatus.BAD_REQUEST;
             };
             ReferenceCountUtil.release(head);

@@ -2,17 +2,20 @@ package dev.driftwood.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.ReadTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes requests, and closes a connection whose client dribbles out a request's head. */
+/** Decodes requests, and passes on as a failed one a request whose head the client dribbles out. */
 final class TimedRequestDecoder extends HttpRequestDecoder {
     private final Duration headTimeout;
     private boolean inBody;
@@ -37,10 +40,8 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
             cancelDeadline();
         }
         if (inHead && headDeadline == null) {
-            Runnable close = () -> {
-                var _ = context.close();
-            };
-            headDeadline = context.executor().schedule(close, headTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            headDeadline =
+                    context.executor().schedule(() -> giveUp(context), headTimeout.toNanos(), TimeUnit.NANOSECONDS);
         }
     }
 
@@ -48,6 +49,12 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
     public void channelInactive(ChannelHandlerContext context) throws Exception {
         super.channelInactive(context);
         cancelDeadline();
+    }
+
+    private void giveUp(ChannelHandlerContext context) {
+        HttpMessage unfinished = createInvalidMessage();
+        unfinished.setDecoderResult(DecoderResult.failure(ReadTimeoutException.INSTANCE));
+        context.fireChannelRead(unfinished);
     }
 
     private void cancelDeadline() {

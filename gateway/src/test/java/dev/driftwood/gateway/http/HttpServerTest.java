@@ -196,8 +196,9 @@ class HttpServerTest {
         RawClient idle = connect(serve(new HttpLimits(10, BRIEF, LONG, LONG, LONG), HttpServerTest::echo));
         RawClient stalled = connect(serve(new HttpLimits(10, LONG, LONG, BRIEF, LONG), HttpServerTest::echo));
 
-        assertThat(dribbling.send("GET /a HTTP/1.1\r\nHost: x\r\n").isClosedByServer())
-                .isTrue();
+        assertThat(dribbling.send("GET /a HTTP/1.1\r\nHost: x\r\n").reply().status())
+                .isEqualTo(408);
+        assertThat(dribbling.isClosedByServer()).isTrue();
         assertThat(idle.isClosedByServer()).isTrue();
         assertThat(stalled.head("PUT /a HTTP/1.1", "Content-Length: 2")
                         .send("h")
