@@ -90,9 +90,29 @@ class AuthorTest {
         assertThat(listing.find()).isTrue();
         TERMINAL.succeeds("deploy", "shout", build(listing.group(1)));
 
-        var invoked = TERMINAL.succeeds("invoke", "shout", "{\"source\": \"books/short\", \"output\": \"books/loud\"}");
+        var invoked = TERMINAL.succeeds(
+                "invoke", "shout", "{\"source\": \"books/short\", \"output\": \"books/loud\"}", "--key", "shout-1");
         assertThat(invoked.out()).isEqualTo("shouted 8 bytes\n");
+        assertThat(TERMINAL.succeeds("invocation", "shout-1").out()).containsPattern("books/short +ship +s\\d");
         assertThat(TERMINAL.succeeds("get", "books/loud").out()).isEqualTo("ONE\nTWO\n");
+    }
+
+    @Test
+    void aFolderNamedOnTheCommandLineWinsOverAnAddressInTheEnvironment() {
+        var elsewhere = Map.of("DRIFTWOOD_URL", "http://127.0.0.1:1", "DRIFTWOOD_TOKEN", "unused");
+        String file = objects.resolve("books/short").toString();
+
+        assertThat(TERMINAL.run(Terminal.command("status"), elsewhere).err()).contains("127.0.0.1:1", "cannot connect");
+        var saved = TERMINAL.run(
+                Terminal.command(
+                        "put",
+                        "books/copy",
+                        file,
+                        "--json",
+                        "--dir",
+                        TERMINAL.dir().toString()),
+                elsewhere);
+        assertThat(saved.json().path("version").asLong()).as("%s", saved).isPositive();
     }
 
     @Test

@@ -4,14 +4,25 @@ import dev.driftwood.cli.DirOption;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.NoReplyException;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Which cluster a command talks to. The token is never a flag, since other users can read command lines. */
 public final class Connection {
+    /** Long enough for a cold JVM's first TLS handshake on a busy machine. */
+    private static final Duration HEALTH_WAIT = Duration.ofSeconds(5);
+
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
     @Mixin
     DirOption dir;
 
@@ -19,10 +30,13 @@ public final class Connection {
             names = "--url",
             paramLabel = "URL",
             split = ",",
-            description = "Nodes of a cluster elsewhere, in place of --dir. Its token is read from $DRIFTWOOD_TOKEN.")
+            defaultValue = "${env:DRIFTWOOD_URL}",
+            description =
+                    "Nodes of a cluster elsewhere, unless --dir is given. Default: $DRIFTWOOD_URL. Its token is read"
+                            + " from $DRIFTWOOD_TOKEN, and its own authority's certificate from the file $DRIFTWOOD_CA.")
     List<URI> urls = new ArrayList<>();
 
-    /** Clients of the nodes at these addresses, with the token from the environment. */
+    /** Clients of the nodes at these addresses, with the token and the authority from the environment. */
     public static List<DriftwoodClient> clientsAt(List<URI> urls) {
         String token = System.getenv("DRIFTWOOD_TOKEN");
         if (token == null || token.isBlank()) {
@@ -33,19 +47,38 @@ public final class Connection {
                 throw new LabException("'" + url + "' is not a node's URL such as http://10.0.0.1:7400");
             }
         }
-        return urls.stream().map(url -> new DriftwoodClient(url, token.strip())).toList();
+        String authority = System.getenv("DRIFTWOOD_CA");
+        return urls.stream()
+                .map(url -> new DriftwoodClient(url, token.strip()))
+                .map(node -> authority == null ? node : node.trusting(Path.of(authority)))
+                .toList();
     }
 
     /** A node that is ready, or else one that at least answers and can say what is wrong. */
     DriftwoodClient client() {
+        boolean local = urls.isEmpty() || command.commandLine().getParseResult().hasMatchedOption("--dir");
+        // A local cluster lists its compute nodes last, and answering clients is what they are for.
         List<DriftwoodClient> nodes =
-                urls.isEmpty() ? ClusterFile.readFrom(dir.path()).clients() : clientsAt(urls);
-        String advice = urls.isEmpty() ? "start the cluster with: ./driftwood up --dir " + dir.path() : "check --url";
-        return nodes.stream()
-                .filter(DriftwoodClient::isReady)
-                .findFirst()
-                .or(() ->
-                        nodes.stream().filter(node -> node.health().isPresent()).findFirst())
-                .orElseThrow(() -> new LabException("no node answers; " + advice));
+                local ? ClusterFile.readFrom(dir.path()).clients().reversed() : clientsAt(urls);
+        DriftwoodClient unready = null;
+        var silences = new StringBuilder("no node answers:");
+        for (DriftwoodClient node : nodes) {
+            try {
+                if (node.withTimeout(HEALTH_WAIT).send("GET", "/v1/health").ok()) {
+                    return node;
+                }
+                unready = node;
+            } catch (NoReplyException e) {
+                silences.append("\n  ").append(e.getMessage());
+            }
+        }
+        if (unready != null) {
+            return unready;
+        }
+        throw new LabException(silences + "\n"
+                + (local
+                        ? "Start the cluster with: ./driftwood up --dir " + dir.path()
+                        : "Check --url. A node with TLS needs https://, one of the hosts in its certificate, and"
+                                + " export DRIFTWOOD_CA=certs/ca.pem"));
     }
 }

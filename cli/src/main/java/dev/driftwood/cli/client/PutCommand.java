@@ -1,5 +1,6 @@
 package dev.driftwood.cli.client;
 
+import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +27,9 @@ public final class PutCommand implements Runnable {
     @Parameters(index = "1", paramLabel = "FILE")
     Path file;
 
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
     @Mixin
     Connection connection;
 
@@ -38,12 +43,15 @@ public final class PutCommand implements Runnable {
                 Replies.require(client.createBucket(bucket));
             }
             Response saved = Replies.require(client.send("PUT", DriftwoodClient.path(object), body));
-            System.out.println("Saved " + object + ", version "
-                    + saved.header("X-Driftwood-Version").orElse("unknown"));
+            long version = Long.parseLong(saved.header("X-Driftwood-Version").orElseThrow());
+            System.out.println(
+                    json ? Json.pretty(new Saved(object, version)) : "Saved " + object + ", version " + version);
         } catch (FileNotFoundException e) {
             throw new LabException("there is no file " + file, e);
         }
     }
+
+    private record Saved(String key, long version) {}
 
     static String bucketOf(String object) {
         if (!object.matches("[^/]+/.+")) {

@@ -1,5 +1,7 @@
 package dev.driftwood.cli.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.driftwood.lab.Json;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -28,6 +30,9 @@ public final class UrlCommand implements Runnable {
     @Option(names = "--expires-in", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
     long seconds = 3600;
 
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
     @Mixin
     Connection connection;
 
@@ -36,6 +41,7 @@ public final class UrlCommand implements Runnable {
         DriftwoodClient client = connection.client();
         String target = "/v1/functions/" + DriftwoodClient.escape(function) + "/urls?expires_in=" + seconds;
         Response signed = Replies.require(client.send("POST", target, BodyPublishers.ofString(arguments)));
-        System.out.println(client.url().resolve(signed.json().path("url").asText()));
+        String url = client.url().resolve(signed.json().path("url").asText()).toString();
+        System.out.println(json ? Json.pretty(((ObjectNode) signed.json()).put("url", url)) : url);
     }
 }

@@ -14,12 +14,20 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * Talks to one node. Each call blocks, sends once, and returns the reply whatever its status, or throws
@@ -27,25 +35,42 @@ import java.util.concurrent.TimeoutException;
  *
  * @param timeout for a whole exchange, the reply's body included
  */
-public record DriftwoodClient(URI url, String token, Duration timeout) {
+public record DriftwoodClient(URI url, String token, Duration timeout, HttpClient http) {
     /** Longer than the 30 s within which an accepted invocation ends. */
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(10))
-            .build();
+    private static final HttpClient SHARED = connections().build();
 
     /** The nodes that hold an object's shard. */
     public record Replicas(List<String> nodes, String leader) {}
 
     public DriftwoodClient(URI url, String token) {
-        this(url, token, DEFAULT_TIMEOUT);
+        this(url, token, DEFAULT_TIMEOUT, SHARED);
     }
 
     public DriftwoodClient withTimeout(Duration limit) {
-        return new DriftwoodClient(url, token, limit);
+        return new DriftwoodClient(url, token, limit, http);
+    }
+
+    /** Accepts only a node whose certificate comes from an authority in this PEM file. */
+    public DriftwoodClient trusting(Path authority) {
+        try (var in = Files.newInputStream(authority)) {
+            var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+            anchors.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                anchors.setCertificateEntry("authority " + anchors.size(), certificate);
+            }
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(anchors);
+            var tls = SSLContext.getInstance("TLS");
+            tls.init(null, trust.getTrustManagers(), null);
+            return new DriftwoodClient(
+                    url, token, timeout, connections().sslContext(tls).build());
+        } catch (IOException | GeneralSecurityException e) {
+            throw new LabException(authority + " is not an authority's certificate such as certs/ca.pem: " + e, e);
+        }
     }
 
     /** The status of the readiness check, or nothing if the node does not answer promptly. */
@@ -139,7 +164,7 @@ public record DriftwoodClient(URI url, String token, Duration timeout) {
             request.setHeader(headers[i], headers[i + 1]);
         }
         // The request's own timeout ends with the headers, and a paused node can stop in the middle of a body.
-        var exchange = HTTP.sendAsync(request.build(), BodyHandlers.ofByteArray());
+        var exchange = http.sendAsync(request.build(), BodyHandlers.ofByteArray());
         try {
             return new Response(exchange.get(timeout.toNanos(), TimeUnit.NANOSECONDS));
         } catch (ExecutionException e) {
@@ -151,6 +176,10 @@ public record DriftwoodClient(URI url, String token, Duration timeout) {
         } finally {
             exchange.cancel(true);
         }
+    }
+
+    private static HttpClient.Builder connections() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(10));
     }
 
     /** The escaped path of a bucket or an object. */
