@@ -30,4 +30,8 @@ one more native library to keep patched.
 
 A peer's certificate must bear its node's name, and its host is not checked. Addresses may change, and the name is what the
 map and the logs trust. The secret's handshake still runs inside TLS, since it carries the disk's identity, so a stolen
-certificate alone is not enough either. There is no revocation, and a cluster cannot turn TLS on one node at a time.
+certificate alone is not enough either. A cluster cannot turn TLS on one node at a time.
+
+Revocation is a standard list in a file on each node, so any authority can write one. The JDK's own check was not used: it
+runs only at a handshake, while peers stay connected for months, and it fails closed once a list is stale. The cluster's map
+was not used either, since a stolen node can write to it. The cost is a file to copy to every node.

@@ -18,7 +18,7 @@ subnet=127.254.$((RANDOM % 256))
 bin/driftwood certs "s1=$subnet.1" "s2=$subnet.2" "s3=$subnet.3" >/dev/null
 for secret in secret token secret_key; do head -c 32 /dev/urandom | base64 >"$secret"; done
 for n in 1 2 3; do
-  mkdir "s$n" && cp -t "s$n" secret token secret_key certs/ca.pem "certs/nodes/s$n".{pem,key}
+  mkdir "s$n" && cp -t "s$n" secret token secret_key certs/{ca,revoked}.pem "certs/nodes/s$n".{pem,key}
   sed -E "s/s0/s$n/; s/r0/r$n/; s#/var/lib/driftwood#data#; /^peer/s/10.0.0.1/$subnet.$n/" etc/node.properties >"s$n/node.properties"
   echo "cluster.seeds = $subnet.1:7401, $subnet.2:7401, $subnet.3:7401" >>"s$n/node.properties"
   bin/driftwood node --config "s$n/node.properties" >"s$n/log" 2>&1 &
@@ -34,7 +34,12 @@ ask() {
 head -c 3000000 /dev/urandom >original
 ask 1 /photos -X PUT
 ask 2 /photos/original -T original
-ask 3 /v1/functions/sample -T functions/sample.wasm >/dev/null
+
+export DRIFTWOOD_URL=https://$subnet.3:7400
+DRIFTWOOD_TOKEN=$(cat token) && export DRIFTWOOD_TOKEN
+if bin/driftwood status 2>refusal; then exit 1; fi
+grep -q DRIFTWOOD_CA refusal
+DRIFTWOOD_CA=certs/ca.pem bin/driftwood deploy sample functions/sample.wasm >/dev/null
 
 kill -TERM "${pids[0]}"
 wait "${pids[0]}" || [ $? -eq 143 ]
@@ -46,4 +51,8 @@ crc=$(head -c 1000 original | gzip | tail -c 8 | od -An -tx4 -N4 | tr -d ' ')
 ask 2 /v1/functions/sample/invocations -H 'Idempotency-Key: release' -o reply \
   -d '{"source": "photos/original", "offset": 0, "length": 1000}'
 grep -q "$crc" reply
-echo "The release serves over TLS, and stops in good order."
+
+bin/driftwood certs --revoke s3 >/dev/null
+cp certs/revoked.pem s2
+timeout 60 sh -c 'until grep -q "Hanging up on CN=s3" s2/log; do sleep 0.2; done'
+echo "The release serves over TLS, stops in good order, and hangs up on a revoked node."

@@ -1,11 +1,14 @@
 package dev.driftwood.node;
 
+import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.RatisGroups;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.membership.Membership;
+import dev.driftwood.cluster.tls.Revocations;
+import dev.driftwood.cluster.tls.Tls;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.invocation.InvocationService;
@@ -13,6 +16,7 @@ import dev.driftwood.node.config.NodeConfig;
 import dev.driftwood.node.config.Share;
 import dev.driftwood.store.ReplicatedStore;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -56,14 +60,7 @@ final class Node implements AutoCloseable {
         var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store);
         functions = own(new InvocationService(config.functions(), cluster, meters));
 
-        config.transport()
-                .tls()
-                .ifPresent(tls -> Gauge.builder(
-                                "driftwood.tls.expiry.timestamp",
-                                () -> tls.expiry().getEpochSecond())
-                        .description("When this node's certificate expires")
-                        .baseUnit("seconds")
-                        .register(meters));
+        config.transport().tls().ifPresent(tls -> watchCertificates(tls, meters));
 
         groups.start();
         membership.start();
@@ -94,6 +91,16 @@ final class Node implements AutoCloseable {
                 log.warn("{} did not close cleanly", part.getClass().getSimpleName(), e);
             }
         }
+    }
+
+    private void watchCertificates(Tls tls, MeterRegistry meters) {
+        Gauge.builder("driftwood.tls.expiry.timestamp", () -> tls.expiry().getEpochSecond())
+                .description("When this node's certificate expires")
+                .baseUnit("seconds")
+                .register(meters);
+        tls.revocations()
+                .ifPresent(list -> own(new Chore("revocations", Revocations.REREAD_INTERVAL, list::reread))
+                        .start());
     }
 
     private <T extends AutoCloseable> T own(T part) {

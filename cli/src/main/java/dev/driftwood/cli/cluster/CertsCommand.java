@@ -4,6 +4,7 @@ import dev.driftwood.cluster.tls.Authority;
 import dev.driftwood.cluster.tls.NodeCertificate;
 import dev.driftwood.lab.LabException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +16,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "certs",
         description = "Make certificates for nodes, and the first time an authority to sign them.",
-        footer = {"", "Example:", "  driftwood certs s0=10.0.0.1 s1=10.0.1.1 s2=10.0.2.1,media.example.com"})
+        footer = {
+            "",
+            "Examples:",
+            "  driftwood certs s0=10.0.0.1 s1=10.0.1.1 s2=10.0.2.1,media.example.com",
+            "  driftwood certs --revoke s1"
+        })
 public final class CertsCommand implements Runnable {
     @Option(
             names = "--dir",
@@ -31,19 +37,35 @@ public final class CertsCommand implements Runnable {
             description = "How long they last. Default: ${DEFAULT-VALUE}.")
     int days;
 
+    @Option(
+            names = "--revoke",
+            paramLabel = "NAME",
+            description = "Revoke every certificate that this node has had so far.")
+    List<String> revoked = List.of();
+
     @Parameters(
-            arity = "1..*",
+            arity = "0..*",
             paramLabel = "NAME=HOST[,HOST...]",
             description = "A node, and the hosts by which clients call it.")
-    List<String> nodes;
+    List<String> nodes = List.of();
 
     @Override
     public void run() {
-        if (days < 1 || !nodes.stream().allMatch(node -> node.matches("[^=]+=[^=,]+(,[^=,]+)*"))) {
+        if (days < 1
+                || (nodes.isEmpty() && revoked.isEmpty())
+                || !nodes.stream().allMatch(node -> node.matches("[^=]+=[^=,]+(,[^=,]+)*"))) {
             throw new LabException("give each node as NAME=HOST, such as s0=10.0.0.1, and at least one day");
+        }
+        if (!revoked.isEmpty() && !Files.exists(dir.resolve("ca.key"))) {
+            throw new LabException("there is no authority in " + dir + ". Name its folder with --dir");
         }
         try {
             var authority = new Authority(dir);
+            for (String node : revoked) {
+                authority.revoke(node);
+                System.out.printf(
+                        "Revoked %s. Copy %s to every node: they need no restart.%n", node, authority.revocations());
+            }
             for (String node : nodes) {
                 String[] nameAndHosts = node.split("=");
                 NodeCertificate files = authority.issue(
@@ -51,12 +73,15 @@ public final class CertsCommand implements Runnable {
                         List.of(nameAndHosts[1].split(",")),
                         Instant.now().plus(Duration.ofDays(days)));
                 System.out.printf(
-                        "# %s%ntls.ca = %s%ntls.certificate = %s%ntls.key = %s%n%n",
-                        nameAndHosts[0], files.authority(), files.certificate(), files.key());
+                        "# %s%ntls.ca = %s%ntls.certificate = %s%ntls.key = %s%ntls.revoked = %s%n%n",
+                        nameAndHosts[0], files.authority(), files.certificate(), files.key(), authority.revocations());
             }
         } catch (IOException | IllegalArgumentException e) {
-            throw new LabException("cannot make certificates in " + dir + ": " + e, e);
+            throw new LabException("cannot change the certificates in " + dir + ": " + e, e);
         }
-        System.out.println("Copy each node's three files to it, and give clients ca.pem. Keep ca.key off the nodes.");
+        if (!nodes.isEmpty()) {
+            System.out.println(
+                    "Copy each node's four files to it, and give clients ca.pem. Keep ca.key off the nodes.");
+        }
     }
 }

@@ -1,6 +1,8 @@
 package dev.driftwood.cluster.tls;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.driftwood.cluster.identity.NodeId;
 import io.netty.util.NetUtil;
@@ -22,18 +24,22 @@ import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -45,8 +51,10 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * <pre>
  * ca.pem            for every node and every client
  * ca.key            for nobody: keep it off the nodes
+ * revoked.pem       for every node, and again whenever it changes
  * nodes/NAME.pem    for that node
  * nodes/NAME.key
+ * serials/NAME      the numbers of all the certificates that it has been given, one a line
  * </pre>
  */
 public final class Authority {
@@ -73,6 +81,24 @@ public final class Authority {
                 throw new IOException("cannot make an authority: " + e.getMessage(), e);
             }
         }
+        if (!Files.exists(revocations())) {
+            addToRevocations(List.of());
+        }
+    }
+
+    /** The list that nodes take as {@code tls.revoked}. */
+    public Path revocations() {
+        return certificateFile.resolveSibling("revoked.pem");
+    }
+
+    /** Revokes every certificate that the node has been given so far. It may be given a new one afterwards. */
+    public void revoke(String node) throws IOException {
+        if (!Files.exists(serialsOf(node))) {
+            throw new IOException("this authority has made no certificate for " + node);
+        }
+        addToRevocations(Files.readAllLines(serialsOf(node)).stream()
+                .map(BigInteger::new)
+                .toList());
     }
 
     /** Makes a new key and certificate for the node, in place of any that it had. Clients may call it by these hosts. */
@@ -81,7 +107,6 @@ public final class Authority {
         var files = new NodeCertificate(
                 certificateFile, nodes.resolve(NodeId.checkName(node) + ".pem"), nodes.resolve(node + ".key"));
         var issuer = read(certificateFile, X509CertificateHolder.class);
-        PrivateKey issuersKey = new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
         var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = newKeys();
@@ -98,7 +123,10 @@ public final class Authority {
                             false,
                             new GeneralNames(
                                     hosts.stream().map(Authority::nameOf).toArray(GeneralName[]::new)));
-            save(draft, issuersKey, keys, files.certificate(), files.key());
+            X509CertificateHolder signed = draft.build(signer(ownKey()));
+            Files.createDirectories(serialsOf(node).resolveSibling(""));
+            Files.writeString(serialsOf(node), signed.getSerialNumber() + "\n", CREATE, APPEND);
+            save(signed, keys, files.certificate(), files.key());
             return files;
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot sign for " + node + ": " + e.getMessage(), e);
@@ -110,8 +138,41 @@ public final class Authority {
         var name = new X500Name("CN=Driftwood authority " + Integer.toHexString(new SecureRandom().nextInt()));
         var draft = draft(name, name, keys, Instant.now().plus(OWN_LIFE))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        save(draft, keys.getPrivate(), keys, certificateFile, keyFile);
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+        save(draft.build(signer(keys.getPrivate())), keys, certificateFile, keyFile);
+    }
+
+    private void addToRevocations(List<BigInteger> serials) throws IOException {
+        var issuer = read(certificateFile, X509CertificateHolder.class);
+        Date since = Date.from(Instant.now().minus(BACKDATING));
+        var draft = new X509v2CRLBuilder(issuer.getSubject(), since).setNextUpdate(issuer.getNotAfter());
+        X509CRLHolder earlier = Files.exists(revocations()) ? read(revocations(), X509CRLHolder.class) : null;
+        if (earlier != null) {
+            draft.addCRL(earlier);
+        }
+        serials.stream()
+                .filter(serial -> earlier == null || earlier.getRevokedCertificate(serial) == null)
+                .forEach(serial -> draft.addCRLEntry(serial, since, CRLReason.keyCompromise));
+        try {
+            write(
+                    revocations(),
+                    new PemObject("X509 CRL", draft.build(signer(ownKey())).getEncoded()),
+                    FOR_ALL);
+        } catch (OperatorCreationException e) {
+            throw new IOException("cannot sign the revocations: " + e.getMessage(), e);
+        }
+    }
+
+    private Path serialsOf(String node) {
+        return certificateFile.resolveSibling("serials").resolve(NodeId.checkName(node));
+    }
+
+    private PrivateKey ownKey() throws IOException {
+        return new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
+    }
+
+    private static ContentSigner signer(PrivateKey key) throws OperatorCreationException {
+        return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
     }
 
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Instant expiry)
@@ -141,13 +202,10 @@ public final class Authority {
         return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
-    private static void save(
-            X509v3CertificateBuilder draft, PrivateKey signer, KeyPair keys, Path certificate, Path key)
-            throws IOException, OperatorCreationException {
-        byte[] signed = draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer))
-                .getEncoded();
+    private static void save(X509CertificateHolder signed, KeyPair keys, Path certificate, Path key)
+            throws IOException {
         write(key, new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded()), OWNER_ONLY);
-        write(certificate, new PemObject("CERTIFICATE", signed), FOR_ALL);
+        write(certificate, new PemObject("CERTIFICATE", signed.getEncoded()), FOR_ALL);
     }
 
     private static void write(Path file, PemObject contents, String permissions) throws IOException {

@@ -7,11 +7,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.Optional;
 
 /**
  * One node's TLS. Peers speak TLS 1.3, and both ends show a certificate from the cluster's authority. A peer is known by
@@ -25,10 +22,12 @@ public final class Tls {
     private final SslContext dialling;
     private final SslContext listening;
     private final SslContext serving;
+    private final Optional<Revocations> revocations;
     private final Instant expiry;
 
     /** @throws IOException unless the files would let this node talk to a peer, with the reason */
-    public Tls(String node, NodeCertificate files) throws IOException {
+    public Tls(String node, NodeCertificate files, Optional<Revocations> revocations) throws IOException {
+        this.revocations = revocations;
         var certificate = files.certificate().toFile();
         var key = files.key().toFile();
         var authority = files.authority().toFile();
@@ -50,17 +49,15 @@ public final class Tls {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
-        SslHandler rehearsed = rehearse(files);
-        checkPeerIs(node, rehearsed);
-        expiry = certificateOf(rehearsed).getNotAfter().toInstant();
+        expiry = rehearse(node, files).certificate().getNotAfter().toInstant();
     }
 
-    public SslHandler forDialler(ByteBufAllocator allocator) {
-        return dialling.newHandler(allocator);
+    public PeerSession forDialler(ByteBufAllocator allocator) {
+        return new PeerSession(dialling.newEngine(allocator), revocations);
     }
 
-    public SslHandler forListener(ByteBufAllocator allocator) {
-        return listening.newHandler(allocator);
+    public PeerSession forListener(ByteBufAllocator allocator) {
+        return new PeerSession(listening.newEngine(allocator), revocations);
     }
 
     public SslHandler forClient(ByteBufAllocator allocator) {
@@ -71,28 +68,13 @@ public final class Tls {
         return expiry;
     }
 
-    /** Fails unless the other end of an established session showed the named node's certificate. */
-    public static void checkPeerIs(String node, SslHandler session) throws IOException {
-        String subject = certificateOf(session).getSubjectX500Principal().getName();
-        try {
-            if (new LdapName(subject)
-                    .getRdns().stream()
-                            .noneMatch(part -> part.getType().equals("CN")
-                                    && part.getValue().equals(node))) {
-                throw new IOException("the certificate is for " + subject + ", not for the node " + node);
-            }
-        } catch (InvalidNameException e) {
-            throw new IOException("the certificate's subject cannot be read", e);
-        }
+    public Optional<Revocations> revocations() {
+        return revocations;
     }
 
-    private static X509Certificate certificateOf(SslHandler session) throws SSLPeerUnverifiedException {
-        return (X509Certificate) session.engine().getSession().getPeerCertificates()[0];
-    }
-
-    /** Shakes hands with itself in memory, so that a wrong key or an expired certificate stops start-up. */
-    private SslHandler rehearse(NodeCertificate files) throws IOException {
-        SslHandler listener = forListener(ByteBufAllocator.DEFAULT);
+    /** Shakes hands with itself in memory, so that a wrong key or an unfit certificate stops start-up. */
+    private PeerSession rehearse(String node, NodeCertificate files) throws IOException {
+        PeerSession listener = forListener(ByteBufAllocator.DEFAULT);
         var near = new EmbeddedChannel(forDialler(ByteBufAllocator.DEFAULT));
         var far = new EmbeddedChannel(listener);
         try {
@@ -100,6 +82,7 @@ public final class Tls {
                 pass(near, far);
                 pass(far, near);
             }
+            listener.admit(node, far);
             return listener;
         } catch (RuntimeException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();

@@ -5,14 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.tls.Tls;
+import dev.driftwood.cluster.tls.PeerSession;
 import dev.driftwood.cluster.transport.wire.Challenge;
 import dev.driftwood.cluster.transport.wire.Introduction;
 import dev.driftwood.cluster.transport.wire.ProvenIntroduction;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -102,9 +101,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         }
         Introduction theirs = verify(ProvenIntroduction.parseFrom(payload));
         var party = new Party(NodeId.parse(theirs.getNode()), Address.parse(theirs.getAddress()));
-        SslHandler session = context.pipeline().get(SslHandler.class);
+        PeerSession session = context.pipeline().get(PeerSession.class);
         if (session != null) {
-            Tls.checkPeerIs(party.node().name(), session);
+            session.admit(party.node().name(), context.channel());
         }
         if (role == Role.LISTENER) {
             introduce(context, theirs.getNonce());

@@ -64,7 +64,7 @@ class TlsTest {
 
     @Test
     void oneNodesCertificateDoesNotPassForAnothers() throws IOException {
-        Transport impostor = start("s1", Optional.of(new Tls("c0", issue("ours", "c0"))));
+        Transport impostor = start("s1", Optional.of(tls("c0", issue("ours", "c0"))));
 
         assertCannotTalk(start("s0", issue("ours", "s0")), impostor);
     }
@@ -81,17 +81,59 @@ class TlsTest {
         NodeCertificate expired = new Authority(dir.resolve("ours"))
                 .issue("s1", List.of("localhost"), Instant.now().minusSeconds(60));
 
-        assertThatIOException().isThrownBy(() -> new Tls("s1", expired)).withMessageContaining("out of date");
+        assertThatIOException().isThrownBy(() -> tls("s1", expired)).withMessageContaining("out of date");
         assertThatIOException()
-                .isThrownBy(
-                        () -> new Tls("s0", new NodeCertificate(good.authority(), good.certificate(), other.key())));
+                .isThrownBy(() -> tls("s0", new NodeCertificate(good.authority(), good.certificate(), other.key())));
         assertThatIOException()
-                .isThrownBy(
-                        () -> new Tls("s0", new NodeCertificate(other.authority(), good.certificate(), good.key())));
+                .isThrownBy(() -> tls("s0", new NodeCertificate(other.authority(), good.certificate(), good.key())));
         assertThatIOException()
-                .isThrownBy(() -> new Tls(
-                        "s0", new NodeCertificate(good.authority(), good.certificate(), dir.resolve("missing"))))
+                .isThrownBy(() ->
+                        tls("s0", new NodeCertificate(good.authority(), good.certificate(), dir.resolve("missing"))))
                 .withMessageContaining("missing");
+    }
+
+    @Test
+    void revokingANodeEndsItsConnectionsAndEveryCertificateThatItHasHad() throws Exception {
+        Transport withAnOlderCertificate = start("s1", issue("ours", "s1"));
+        Transport stolen = start("s1", issue("ours", "s1"));
+        var authority = new Authority(dir.resolve("ours"));
+        var revocations = new Revocations(authority.revocations(), dir.resolve("ours/ca.pem"));
+        Transport member = start("s0", Optional.of(new Tls("s0", issue("ours", "s0"), Optional.of(revocations))));
+        call(stolen, member);
+        call(member, stolen);
+        heard.clear();
+
+        authority.revoke("s1");
+        revocations.reread();
+
+        assertThatThrownBy(() -> call(stolen, member)).isInstanceOf(CallFailed.class);
+        assertThatThrownBy(() -> call(member, stolen)).isInstanceOf(CallFailed.class);
+        assertCannotTalk(member, withAnOlderCertificate);
+        assertThat(call(start("s1", issue("ours", "s1")), member)).isEqualTo(LONG_MESSAGE);
+    }
+
+    @Test
+    void neitherALaterRevocationNorADamagedOrForgedListForgivesAnyone() throws IOException {
+        NodeCertificate stolen = issue("ours", "s1");
+        issue("ours", "s2");
+        var authority = new Authority(dir.resolve("ours"));
+        authority.revoke("s1");
+        authority.revoke("s2");
+        Path list = authority.revocations();
+        var revocations = new Revocations(list, stolen.authority());
+
+        for (String contents :
+                List.of("", "junk", Files.readString(new Authority(dir.resolve("theirs")).revocations()))) {
+            Files.writeString(list, contents);
+            revocations.reread();
+
+            assertThatIOException()
+                    .isThrownBy(() -> new Tls("s1", stolen, Optional.of(revocations)))
+                    .withMessageContaining("revoked");
+            assertThatIOException()
+                    .isThrownBy(() -> new Revocations(list, stolen.authority()))
+                    .withMessageContaining("revoked.pem");
+        }
     }
 
     @Test
@@ -100,6 +142,10 @@ class TlsTest {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
                     .isEqualTo("rw-------");
         }
+    }
+
+    private static Tls tls(String node, NodeCertificate files) throws IOException {
+        return new Tls(node, files, Optional.empty());
     }
 
     private void assertCannotTalk(Transport member, Transport intruder) {
@@ -118,7 +164,7 @@ class TlsTest {
     }
 
     private Transport start(String name, NodeCertificate files) throws IOException {
-        return start(name, Optional.of(new Tls(name, files)));
+        return start(name, Optional.of(tls(name, files)));
     }
 
     private Transport start(String name, Optional<Tls> tls) throws IOException {

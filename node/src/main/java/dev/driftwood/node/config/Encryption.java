@@ -1,6 +1,7 @@
 package dev.driftwood.node.config;
 
 import dev.driftwood.cluster.tls.NodeCertificate;
+import dev.driftwood.cluster.tls.Revocations;
 import dev.driftwood.cluster.tls.Tls;
 import dev.driftwood.cluster.transport.Address;
 import java.io.IOException;
@@ -20,7 +21,8 @@ record Encryption(ConfigFile file, Optional<Tls> tls, List<Port> excused) {
     static Encryption read(ConfigFile file, String node) throws BadConfiguration {
         List<Port> excused = file.optional(Setting.PLAINTEXT, Values.listOf(Values.oneOf(Port.class)))
                 .orElse(List.of());
-        if (Stream.of(Setting.TLS_CA, Setting.TLS_CERTIFICATE, Setting.TLS_KEY).noneMatch(file::has)) {
+        if (Stream.of(Setting.TLS_CA, Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_REVOKED)
+                .noneMatch(file::has)) {
             return new Encryption(file, Optional.empty(), excused);
         }
         var files = new NodeCertificate(
@@ -28,7 +30,10 @@ record Encryption(ConfigFile file, Optional<Tls> tls, List<Port> excused) {
                 file.required(Setting.TLS_CERTIFICATE, file::resolve),
                 file.required(Setting.TLS_KEY, file::resolve));
         try {
-            return new Encryption(file, Optional.of(new Tls(node, files)), excused);
+            Optional<Revocations> revocations = file.has(Setting.TLS_REVOKED)
+                    ? Optional.of(new Revocations(file.required(Setting.TLS_REVOKED, file::resolve), files.authority()))
+                    : Optional.empty();
+            return new Encryption(file, Optional.of(new Tls(node, files, revocations)), excused);
         } catch (IOException e) {
             throw file.mistake("TLS cannot be used: " + e.getMessage());
         }

@@ -20,6 +20,7 @@ enum Setting {
     TLS_CA("tls.ca"),
     TLS_CERTIFICATE("tls.certificate"),
     TLS_KEY("tls.key"),
+    TLS_REVOKED("tls.revoked"),
     PLAINTEXT("tls.plaintext"),
     SEEDS("cluster.seeds"),
     SECRET("cluster.secret", Kind.SECRET),

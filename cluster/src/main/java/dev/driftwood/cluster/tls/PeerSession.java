@@ -1,0 +1,48 @@
+package dev.driftwood.cluster.tls;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** TLS on one connection between nodes. */
+public final class PeerSession extends SslHandler {
+    private final Optional<Revocations> revocations;
+
+    PeerSession(SSLEngine engine, Optional<Revocations> revocations) {
+        super(engine);
+        this.revocations = revocations;
+    }
+
+    /** Fails unless the other end showed the named node's certificate, and that has not been revoked. */
+    public void admit(String node, Channel connection) throws IOException {
+        X509Certificate shown = certificate();
+        String subject = shown.getSubjectX500Principal().getName();
+        if (!names(subject, node)) {
+            throw new IOException("the certificate is for " + subject + ", not for the node " + node);
+        }
+        if (revocations.isPresent()) {
+            revocations.get().admit(connection, shown);
+        }
+    }
+
+    X509Certificate certificate() throws SSLPeerUnverifiedException {
+        return (X509Certificate) engine().getSession().getPeerCertificates()[0];
+    }
+
+    private static boolean names(String subject, String node) throws IOException {
+        try {
+            return new LdapName(subject)
+                    .getRdns().stream()
+                            .anyMatch(part -> part.getType().equals("CN")
+                                    && part.getValue().equals(node));
+        } catch (InvalidNameException e) {
+            throw new IOException("the certificate's subject cannot be read", e);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.driftwood.cluster.tls;
+
+import io.netty.channel.Channel;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The certificates that no longer count, from a file of X.509 revocation lists that may change while the node runs.
+ *
+ * <p>A connection is recorded before it is checked, and a new list is published before the connections are gone through,
+ * so one of the two always sees the other. A list counts however old it is: a forgotten chore must not stop a cluster.
+ */
+public final class Revocations {
+    public static final Duration REREAD_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Logger log = LoggerFactory.getLogger(Revocations.class);
+
+    private final Path file;
+    private final Path authority;
+    private final Map<Channel, X509Certificate> connections = new ConcurrentHashMap<>();
+    private volatile List<X509CRL> lists;
+    private byte[] lastRead;
+
+    /** @throws IOException unless the file holds lists that the authority signed */
+    public Revocations(Path file, Path authority) throws IOException {
+        this.file = file;
+        this.authority = authority;
+        this.lastRead = readOrNothing();
+        this.lists = verified(lastRead);
+    }
+
+    /** Hangs up on the peers that a changed file names. A file that is missing or damaged forgives nobody. */
+    public synchronized void reread() {
+        byte[] contents = readOrNothing();
+        if (Arrays.equals(contents, lastRead)) {
+            return;
+        }
+        lastRead = contents;
+        try {
+            lists = verified(contents);
+        } catch (IOException e) {
+            log.warn("The earlier revocations stay in force: {}", e.getMessage());
+            return;
+        }
+        log.info("Read {} again", file);
+        connections.forEach((connection, certificate) -> {
+            if (contains(certificate)) {
+                log.warn("Hanging up on {}, whose certificate is revoked", certificate.getSubjectX500Principal());
+                var _ = connection.close();
+            }
+        });
+    }
+
+    /** Fails if the certificate is revoked, and closes the connection if it is later. */
+    void admit(Channel connection, X509Certificate certificate) throws IOException {
+        connections.put(connection, certificate);
+        var _ = connection.closeFuture().addListener(_ -> connections.remove(connection));
+        if (contains(certificate)) {
+            throw new IOException("the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
+        }
+    }
+
+    private boolean contains(X509Certificate certificate) {
+        return lists.stream().anyMatch(list -> list.isRevoked(certificate));
+    }
+
+    private byte[] readOrNothing() {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException _) {
+            return new byte[0];
+        }
+    }
+
+    private List<X509CRL> verified(byte[] contents) throws IOException {
+        try (var signers = Files.newInputStream(authority)) {
+            var x509 = CertificateFactory.getInstance("X.509");
+            Collection<? extends Certificate> trusted = x509.generateCertificates(signers);
+            List<X509CRL> found = x509.generateCRLs(new ByteArrayInputStream(contents)).stream()
+                    .map(X509CRL.class::cast)
+                    .toList();
+            if (found.isEmpty()) {
+                throw new IOException(file + " is missing or empty, or cannot be read");
+            }
+            if (!found.stream().allMatch(list -> trusted.stream().anyMatch(signer -> signed(signer, list)))) {
+                throw new IOException(file + " was not signed by an authority in " + authority);
+            }
+            return found;
+        } catch (GeneralSecurityException e) {
+            throw new IOException(file + " is not a revocation list: " + e.getMessage(), e);
+        }
+    }
+
+    private static boolean signed(Certificate signer, X509CRL list) {
+        try {
+            list.verify(signer.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+}
