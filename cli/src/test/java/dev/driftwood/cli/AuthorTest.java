@@ -90,11 +90,13 @@ class AuthorTest {
         assertThat(listing.find()).isTrue();
         TERMINAL.succeeds("deploy", "shout", build(listing.group(1)));
 
-        var invoked = TERMINAL.succeeds(
-                "invoke", "shout", "{\"source\": \"books/short\", \"output\": \"books/loud\"}", "--key", "shout-1");
+        var invoked = TERMINAL.succeeds("invoke", "shout", "{\"source\": \"books/short\", \"output\": \"books/loud\"}");
         assertThat(invoked.out()).isEqualTo("shouted 8 bytes\n");
-        assertThat(TERMINAL.succeeds("invocation", "shout-1").out()).containsPattern("books/short +ship +s\\d");
         assertThat(TERMINAL.succeeds("get", "books/loud").out()).isEqualTo("ONE\nTWO\n");
+
+        String longer = "{\"source\": \"books/long\", \"output\": \"books/loud\"}";
+        assertThat(TERMINAL.succeeds("invoke", "shout", "--trace", longer).out())
+                .containsPattern("books/long +ship +s\\d");
     }
 
     @Test
