@@ -13,6 +13,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,12 +59,15 @@ public final class Revocations {
             return;
         }
         log.info("Read {} again", file);
+        var revoked = new HashSet<X509Certificate>();
         connections.forEach((connection, certificate) -> {
             if (contains(certificate)) {
-                log.warn("Hanging up on {}, whose certificate is revoked", certificate.getSubjectX500Principal());
+                revoked.add(certificate);
                 var _ = connection.close();
             }
         });
+        revoked.forEach(
+                one -> log.warn("Hanging up on {}, whose certificate is revoked", one.getSubjectX500Principal()));
     }
 
     /** Fails if the certificate is revoked, and closes the connection if it is later. */
