@@ -21,6 +21,7 @@ for n in 1 2 3; do
   mkdir "s$n" && cp -t "s$n" secret token secret_key certs/{ca,revoked}.pem "certs/nodes/s$n".{pem,key}
   sed -E "s/s0/s$n/; s/r0/r$n/; s#/var/lib/driftwood#data#; /^peer/s/10.0.0.1/$subnet.$n/" etc/node.properties >"s$n/node.properties"
   echo "cluster.seeds = $subnet.1:7401, $subnet.2:7401, $subnet.3:7401" >>"s$n/node.properties"
+  echo "log.json = on" >>"s$n/node.properties"
   bin/driftwood node --config "s$n/node.properties" >"s$n/log" 2>&1 &
   pids+=($!)
 done
@@ -43,7 +44,7 @@ DRIFTWOOD_CA=certs/ca.pem bin/driftwood deploy sample functions/sample.wasm >/de
 
 kill -TERM "${pids[0]}"
 wait "${pids[0]}" || [ $? -eq 143 ]
-grep -q 'Main: Stopped' s1/log
+grep -q '"Stopped"' s1/log
 
 ask 3 /photos/original -o copy
 cmp original copy
@@ -51,6 +52,8 @@ crc=$(head -c 1000 original | gzip | tail -c 8 | od -An -tx4 -N4 | tr -d ' ')
 ask 2 /v1/functions/sample/invocations -H 'Idempotency-Key: release' -o reply \
   -d '{"source": "photos/original", "offset": 0, "length": 1000}'
 grep -q "$crc" reply
+if DRIFTWOOD_CA=certs/ca.pem bin/driftwood invoke sample --key forgetful 2>/dev/null; then exit 1; fi
+grep -q '"invocation": *"forgetful".*bad_arguments' s?/log
 
 bin/driftwood certs --revoke s3 >/dev/null
 cp certs/revoked.pem s2

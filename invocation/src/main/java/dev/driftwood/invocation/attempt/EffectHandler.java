@@ -124,6 +124,10 @@ public record EffectHandler(
         if (attempt.history().isReplaying()) {
             throw Doomed.endedEarly(outcome);
         }
+        if (outcome instanceof Outcome.Failed failed) {
+            // The function chose its code, and must not be able to forge a line of the log with it.
+            LOG.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
+        }
         return steps.finish(attempt, attempt.ending(outcome));
     }
 }
