@@ -3,6 +3,6 @@ WASM_CC := clang-19 --target=wasm32-wasi
 WASM_AR := llvm-ar-19
 WASM_FLAGS := -mcpu=mvp -msign-ext -mmutable-globals -mnontrapping-fptoint -mbulk-memory
 
-# Every node compiles this code again, and the JIT takes far longer over one large method than over
-# many small ones. It inlines and unrolls what turns out to be hot by itself.
-WASM_FLAGS += -fno-inline-functions -fno-unroll-loops
+# The JVM engine's JIT takes far longer over one large method than over many small ones. So only what
+# the codec's authors marked is inlined, and the engines unroll what is worth it.
+WASM_FLAGS += -finline-hint-functions -fno-unroll-loops

@@ -17,6 +17,7 @@ typedef struct {
   mp4 *file;
   AVCodecContext *decoder;
   int64_t wanted;
+  int max_side;
   AVFrame *best, *next;
   int64_t spent;
 } search;
@@ -58,6 +59,12 @@ static bool is_over(const AVPacket *packet, int64_t time) {
   return packet->duration > 0 && packet->pts + packet->duration <= time;
 }
 
+// Then the resizer hides the edges of blocks, and the last frame, which no other will refer to, need not be smoothed.
+static bool shrinks_by_half(const search *self) {
+  const AVCodecParameters *track = self->file->video->codecpar;
+  return 2 * self->max_side <= (track->width > track->height ? track->width : track->height);
+}
+
 static void find_frame(search *self) {
   AVPacket *packet = av_packet_alloc();
   mp4_read_keyframe(self->file, self->wanted, packet);
@@ -66,6 +73,7 @@ static void find_frame(search *self) {
     // What is shown before the keyframe may refer to frames that we have not read.
     if (packet->pts < keyframe_time) continue;
     self->decoder->skip_frame = is_over(packet, self->wanted) ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+    if (is_on_screen(packet, self->wanted) && shrinks_by_half(self)) self->decoder->skip_loop_filter = AVDISCARD_ALL;
     decode(self, packet);
     self->spent += (int64_t)packet->size * COST_OF_A_BYTE;
     if (is_on_screen(packet, self->wanted) || self->spent > DECODING_BUDGET) break;
@@ -87,7 +95,8 @@ static resizing plan_for(const mp4 *file, AVFrame *frame, orientation orientatio
 still clip_still(const char *key, int64_t at_ms, const framing *framing) {
   mp4 file;
   mp4_open(&file, key);
-  search search = {&file, open_decoder(&file), mp4_time(&file, at_ms), av_frame_alloc(), av_frame_alloc(), 0};
+  search search = {
+      &file, open_decoder(&file), mp4_time(&file, at_ms), framing->max_side, av_frame_alloc(), av_frame_alloc(), 0};
   find_frame(&search);
 
   orientation orientation = mp4_orientation(&file);

@@ -5,6 +5,7 @@
 #include "picture/decoders.h"
 #include "picture/jpeg_averages.h"
 #include "picture/jpeg_errors.h"
+#include "picture/jpeg_skim.h"
 
 // Encoders write about ten scans. Each costs a pass over the picture, however few bytes it has.
 enum { MAX_SCANS = 64, EXIF_MARKER = JPEG_APP0 + 1, MAX_MARKER_BYTES = 0xFFFF };
@@ -64,7 +65,12 @@ static void read_all_scans(j_decompress_ptr jpeg, const char *key) {
   jpeg_start_output(jpeg, jpeg->input_scan_number);
 }
 
-static picture resize_rows(j_decompress_ptr jpeg, resizing plan) {
+static picture decode_and_resize(j_decompress_ptr jpeg, resizing plan, const char *key) {
+  if (jpeg_has_multiple_scans(jpeg)) {
+    read_all_scans(jpeg, key);
+  } else {
+    jpeg_start_decompress(jpeg);
+  }
   resizer *resizer = resizer_new(plan, jpeg->output_width, jpeg->output_height, jpeg->output_components);
   uint8_t *row = allocate(jpeg->output_width, jpeg->output_components);
   while (jpeg->output_scanline < jpeg->output_height) {
@@ -72,6 +78,8 @@ static picture resize_rows(j_decompress_ptr jpeg, resizing plan) {
     resizer_push(resizer, row);
   }
   free(row);
+  // Damage in the middle of a scan often shows only as bytes left over at its end.
+  if (!jpeg->buffered_image) jpeg_finish_decompress(jpeg);
   return resizer_finish(resizer);
 }
 
@@ -91,14 +99,8 @@ picture jpeg_load(reader *source, const framing *framing) {
   orientation orientation = find_orientation(&jpeg);
   resizing plan =
       shrink_while_decoding(&jpeg, plan_resizing(jpeg.image_width, jpeg.image_height, orientation, framing));
-  if (jpeg_has_multiple_scans(&jpeg)) {
-    read_all_scans(&jpeg, source->key);
-  } else {
-    jpeg_start_decompress(&jpeg);
-  }
-  picture result = resize_rows(&jpeg, plan);
-  // Damage in the middle of a scan often shows only as bytes left over at its end.
-  if (!jpeg.buffered_image) jpeg_finish_decompress(&jpeg);
+  bool skims = jpeg.scale_denom == DCTSIZE && jpeg_can_skim(&jpeg);
+  picture result = skims ? jpeg_skim(&jpeg, plan) : decode_and_resize(&jpeg, plan, source->key);
   jpeg_destroy_decompress(&jpeg);
   picture_turn_upright(&result, orientation);
   return result;

@@ -7,7 +7,7 @@
 #include "io/bytes.h"
 
 // Weights are fixed-point numbers. 22 bits leave room for a byte and for the filter's overshoot.
-enum { WEIGHT_BITS = 22, HALF = 1 << (WEIGHT_BITS - 1), FILTER_RADIUS = 2 };
+enum { WEIGHT_BITS = 22, HALF = 1 << (WEIGHT_BITS - 1), OFFSET = 1 << 30, FILTER_RADIUS = 2 };
 
 // Output pixel i is the weighted sum of `taps` source pixels, from first[i] on.
 typedef struct {
@@ -16,13 +16,28 @@ typedef struct {
   int32_t *weights;
 } filter;
 
+// There is no SIMD, but a 64-bit word holds two sums. So the inner loops take eight bytes at a time, as four
+// pairs that are each four bytes apart.
+enum { STRIDE = 8, PAIRS = 4 };
+
 struct resizer {
   filter across, down;
-  picture recent;  // The last down.taps rows, already narrowed. Source row y is at y % down.taps.
-  int32_t *sums;
+  uint64_t *paired_weights;  // `across` for pairs, or NULL if it must go by single pixels.
+  uint8_t *recent;           // The last down.taps rows, already narrowed. Source row y is at y % down.taps.
+  size_t recent_stride;
   picture result;
   int rows_in, rows_out;
 };
+
+static inline uint64_t load_stride(const uint8_t *from) {
+  uint64_t bytes;
+  memcpy(&bytes, from, sizeof bytes);
+  return bytes;
+}
+
+static inline uint64_t pair(uint64_t bytes, int index) { return bytes >> 8 * index & 0xFF000000FF; }
+
+static int round_up_to_stride(int count) { return (count + STRIDE - 1) / STRIDE * STRIDE; }
 
 static double catmull_rom(double distance) {
   double x = fabs(distance);
@@ -54,15 +69,33 @@ static void filter_free(filter *self) {
   free(self->weights);
 }
 
+// Widens each window to whole strides with weights of 0. A pair times its word has the sum of both products on top.
+static uint64_t *pair_weights(filter *self, int source_size, int size) {
+  int taps = round_up_to_stride(self->taps);
+  if (taps > source_size) return NULL;
+  uint64_t *paired = memset(allocate(size, taps * sizeof(int32_t)), 0, size * taps * sizeof(int32_t));
+  for (int i = 0; i < size; i++) {
+    int first = clamp(self->first[i], 0, source_size - taps);
+    for (int t = 0, at = self->first[i] - first; t < self->taps; t++, at++) {
+      uint64_t weight = self->weights[i * self->taps + t];
+      paired[(i * taps + at) / STRIDE * PAIRS + at % PAIRS] += at % STRIDE < PAIRS ? weight << 32 : weight;
+    }
+    self->first[i] = first;
+  }
+  self->taps = taps;
+  return paired;
+}
+
 resizer *resizer_new(resizing plan, int source_width, int source_height, layout layout) {
   resizer *self = allocate(1, sizeof *self);
   *self = (resizer){
       .across = filter_new(plan.x, source_width, plan.width),
       .down = filter_new(plan.y, source_height, plan.height),
-      .sums = allocate((size_t)plan.width * layout, sizeof(int32_t)),
+      .recent_stride = round_up_to_stride(plan.width * layout),
       .result = picture_new(plan.width, plan.height, layout),
   };
-  self->recent = picture_new(plan.width, self->down.taps, layout);
+  if (layout == GREY) self->paired_weights = pair_weights(&self->across, source_width, plan.width);
+  self->recent = memset(allocate(self->down.taps, self->recent_stride), 0, self->down.taps * self->recent_stride);
   return self;
 }
 
@@ -80,6 +113,18 @@ static inline __attribute__((always_inline)) void narrow(filter filter, const ui
   }
 }
 
+static void narrow_in_pairs(filter filter, const uint64_t *weights, const uint8_t *row, uint8_t *to, int width) {
+  for (int x = 0; x < width; x++) {
+    uint64_t sum = (uint64_t)HALF << 32;
+    for (const uint8_t *from = row + filter.first[x], *end = from + filter.taps; from < end; from += STRIDE) {
+      uint64_t bytes = load_stride(from);
+      for (int p = PAIRS - 1; p >= 0; p--) sum += pair(bytes, p) * weights[p];
+      weights += PAIRS;
+    }
+    to[x] = clamp_to_byte((int64_t)sum >> (32 + WEIGHT_BITS));
+  }
+}
+
 // The filter's overshoot can lift a premultiplied colour above its alpha.
 static void cap_colours_at_alpha(uint8_t *pixel, int width) {
   for (int x = 0; x < width; x++, pixel += RGBA) {
@@ -87,27 +132,49 @@ static void cap_colours_at_alpha(uint8_t *pixel, int width) {
   }
 }
 
-static void blend_next_row(resizer *self) {
-  int y = self->rows_out++, taps = self->down.taps;
-  size_t stride = picture_stride(&self->result);
-  int32_t *sums = self->sums;
-  memset(sums, 0, stride * sizeof *sums);
-  for (int t = 0; t < taps; t++) {
-    const uint8_t *from = picture_row(&self->recent, (self->down.first[y] + t) % taps);
-    int32_t weight = self->down.weights[y * taps + t];
-    for (size_t i = 0; i < stride; i++) sums[i] += from[i] * weight;
+// The ring starts at its row `oldest`.
+static inline uint64_t blend_stride(const uint8_t *ring, size_t stride, int oldest, const int32_t *weights, int taps) {
+  // The offset keeps the lower sum of a pair from borrowing from the upper.
+  const uint64_t START = (uint64_t)HALF << 32 | (HALF + OFFSET);
+  uint64_t sums[PAIRS] = {START, START, START, START}, blended = 0;
+  for (int t = 0, y = oldest; t < taps; t++, y = y + 1 == taps ? 0 : y + 1) {
+    uint64_t bytes = load_stride(ring + y * stride), weight = weights[t];
+    for (int p = 0; p < PAIRS; p++) sums[p] += pair(bytes, p) * weight;
   }
+  for (int p = 0; p < PAIRS; p++) {
+    uint64_t lower = clamp_to_byte((int32_t)(sums[p] - OFFSET) >> WEIGHT_BITS);
+    uint64_t upper = clamp_to_byte((int64_t)sums[p] >> (32 + WEIGHT_BITS));
+    blended |= (upper << 32 | lower) << 8 * p;
+  }
+  return blended;
+}
+
+static void blend_next_row(resizer *self) {
+  int y = self->rows_out++, taps = self->down.taps, oldest = self->down.first[y] % taps;
+  size_t length = picture_stride(&self->result), stride = self->recent_stride;
+  const int32_t *weights = self->down.weights + y * taps;
+  const uint8_t *ring = self->recent;
   uint8_t *to = picture_row(&self->result, y);
-  for (size_t i = 0; i < stride; i++) to[i] = clamp_to_byte((sums[i] + HALF) >> WEIGHT_BITS);
+  for (size_t x = 0; x < length; x += STRIDE) {
+    uint64_t blended = blend_stride(ring + x, stride, oldest, weights, taps);
+    if (x + STRIDE <= length) {
+      memcpy(to + x, &blended, STRIDE);
+    } else {
+      for (size_t i = x; i < length; i++, blended >>= 8) to[i] = blended;
+    }
+  }
   if (self->result.layout == RGBA) cap_colours_at_alpha(to, self->result.width);
 }
 
 void resizer_push(resizer *self, const uint8_t *row) {
   int y = self->rows_in++, width = self->result.width, height = self->result.height;
   if (self->rows_out == height || y < self->down.first[self->rows_out]) return;
-  uint8_t *to = picture_row(&self->recent, y % self->down.taps);
+  uint8_t *to = self->recent + y % self->down.taps * self->recent_stride;
   switch (self->result.layout) {
-    case GREY: narrow(self->across, row, to, width, GREY); break;
+    case GREY:
+      self->paired_weights != NULL ? narrow_in_pairs(self->across, self->paired_weights, row, to, width)
+                                   : narrow(self->across, row, to, width, GREY);
+      break;
     case RGB: narrow(self->across, row, to, width, RGB); break;
     case RGBA: narrow(self->across, row, to, width, RGBA); break;
   }
@@ -120,8 +187,8 @@ picture resizer_finish(resizer *self) {
   picture result = self->result;
   filter_free(&self->across);
   filter_free(&self->down);
-  picture_free(&self->recent);
-  free(self->sums);
+  free(self->paired_weights);
+  free(self->recent);
   free(self);
   return result;
 }

@@ -54,6 +54,25 @@ class ThumbnailTest {
         }
     }
 
+    /** Noise fills blocks to their last coefficient, and needs the longest codes. One lost bit would garble the rest. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-quality 100 -sample 1x1",
+                "-quality 100 -sample 1x1 -optimize -restart 1B",
+                "-quality 97 -sample 1x2 -restart 7B",
+                "-quality 90 -sample 4x1 -optimize",
+                "-quality 75 -sample 2x2 -grayscale -restart 2",
+                "-quality 5 -sample 1x1"
+            })
+    void anEighthOfAJpegIsWhatLibjpegMakesOfIt(String options) {
+        bench.ffmpeg("-i photo.ppm -vf crop=1192:792,hue=s=0,noise=c0s=90:c0f=u noisy.ppm");
+        bench.shell("cjpeg " + options + " noisy.ppm >source; djpeg -rgb -scale 1/8 -outfile eighth.ppm source");
+        bench.runLikeNative("thumbnail", "'source': 'b/source', 'quality': 100, 'max_side': 149", "out.jpg");
+
+        assertThat(bench.djpeg("out.jpg").likenessDb(bench.render("-i eighth.ppm"))).isGreaterThan(50);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -194,6 +213,12 @@ class ThumbnailTest {
     void aCorruptPictureFails(String source, double from) {
         bench.derive(source, "garbled", file -> Forgery.garbled(file, from));
         attempt("garbled").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
+    }
+
+    @Test
+    void aJpegThatLacksAStretchBetweenRestartsFails() {
+        bench.shell("cjpeg -restart 1 photo.ppm >whole; (head -c 20000 whole; tail -c +24000 whole) >gap");
+        attempt("gap").assertFailedWithoutWriting("bad_media", "b/gap", "corrupt");
     }
 
     @Test

@@ -1,0 +1,48 @@
+#include "picture/jpeg_huffman.h"
+
+#include <jerror.h>
+
+void huffman_code_init(huffman_code *self, j_decompress_ptr jpeg, const JHUFF_TBL *table) {
+  *self = (huffman_code){0};
+  memcpy(self->values, table->huffval, sizeof self->values);
+  uint32_t code = 0, index = 0;
+  for (int length = 1; length <= MAX_CODE_BITS; length++, code *= 2) {
+    uint32_t count = table->bits[length];
+    if (code + count > 1u << length || index + count > sizeof self->values) ERREXIT(jpeg, JERR_BAD_HUFF_TABLE);
+    self->first_index[length] = index - code;
+    if (length <= SYMBOL_BITS) {
+      int spare = SYMBOL_BITS - length;
+      for (uint32_t i = 0; i < count << spare; i++) {
+        self->short_codes[(code << spare) + i] = (symbol){length, self->values[index + (i >> spare)]};
+      }
+    }
+    code += count;
+    index += count;
+    self->end_of_length[length] = code << (MAX_CODE_BITS - length);
+  }
+}
+
+symbol huffman_peek_long(const huffman_code *self, uint64_t word) {
+  uint32_t code = word >> (64 - MAX_CODE_BITS);
+  for (int length = SYMBOL_BITS + 1; length <= MAX_CODE_BITS; length++) {
+    if (code < self->end_of_length[length]) {
+      return (symbol){length, self->values[self->first_index[length] + (code >> (MAX_CODE_BITS - length))]};
+    }
+  }
+  return (symbol){0};
+}
+
+void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, const JHUFF_TBL *table) {
+  huffman_code_init(&self->code, jpeg, table);
+  for (uint64_t index = 0; index < 1 << SKIP_BITS; index++) {
+    unsigned used = 0, covered = 0;
+    while (used < SKIP_BITS && covered < DCTSIZE2 - 16) {
+      symbol run = huffman_peek(&self->code, index << (64 - SKIP_BITS) << used);
+      if (run.length == 0 || used + run.length > SKIP_BITS || used + run.length + value_bits(run) > MAX_SKIP_BITS)
+        break;
+      used += run.length + value_bits(run);
+      covered += ends_block(run) ? ENDS_BLOCK : coefficients_in(run);
+    }
+    self->skips[index] = (used == 0 ? DCTSIZE2 : covered) << 8 | used;
+  }
+}

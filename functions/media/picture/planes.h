@@ -1,0 +1,20 @@
+// Pictures that are stored as brightness and two planes of colour, which often have fewer pixels. Each
+// plane is resized by itself, so that only the result is ever converted.
+#pragma once
+
+#include <stdbool.h>
+
+#include "picture/resizer.h"
+
+typedef struct {
+  double red, blue;  // Their shares of the brightness.
+  bool full_range;
+} colour_standard;
+
+static const colour_standard JPEG_COLOURS = {0.299, 0.114, true};
+
+// The same plan for a plane that has these shares of the picture's width and height.
+resizing plan_for_plane(resizing plan, double x_share, double y_share);
+
+// Frees the planes, which are Y, Cb and Cr, and of one size.
+picture planes_to_rgb(picture planes[RGB], colour_standard standard);
