@@ -31,7 +31,7 @@ public interface Guest {
      */
     void call(Entry entry, long... arguments);
 
-    /** From now on, an access at or beyond this address traps. */
+    /** From now on, an access at or beyond this address traps. It is never less than the module's first size. */
     void setAccessibleBytes(long bytes);
 
     /** The raw bits of every global, in order. */

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Java's side of {@code binding.h}, whose instance it lays out:
  *
  * <pre>
- * 0 memory's base   8 its pages   16 accessible bytes   24 stopped   28 depth   32 calls   40 stack floor
- * 48 host          56 host threw  64 globals, 8 bytes each
+ * 0 memory's base   8 its pages   16 accessible bytes   24 stopped   28 depth   32 calls   40 leaf
+ * 48 stack floor   56 host        64 host threw         72 globals, 8 bytes each
  * </pre>
  */
 final class NativeGuest implements Guest {
@@ -43,11 +43,13 @@ final class NativeGuest implements Guest {
     private static final int STOPPED = 24;
     private static final int DEPTH = 28;
     private static final int CALLS = 32;
-    private static final int HOST = 48;
-    private static final int HOST_THREW = 56;
-    private static final int GLOBALS = 64;
+    private static final int LEAF = 40;
+    private static final int HOST = 56;
+    private static final int HOST_THREW = 64;
+    private static final int GLOBALS = 72;
 
     private static final int GROW_MEMORY = -1;
+    private static final int NO_LEAF = -1;
     private static final int MAX_FRAMES_REPORTED = 1024;
     /** Instances of different threads must not share one. */
     private static final int CACHE_LINE_BYTES = 64;
@@ -97,6 +99,7 @@ final class NativeGuest implements Guest {
         int depth = instance.get(JAVA_INT, DEPTH);
         thread.running = this;
         instance.set(ADDRESS, CALLS, thread.calls);
+        instance.set(JAVA_LONG, LEAF, NO_LEAF);
         try {
             int wayOut = enter(ENTRIES.indexOf(entry), arguments.length == 0 ? 0 : (int) arguments[0]);
             rethrowFromHost();
@@ -170,9 +173,10 @@ final class NativeGuest implements Guest {
 
     private List<Integer> guestStack(OnThread thread) {
         int depth = instance.get(JAVA_INT, DEPTH);
-        return IntStream.rangeClosed(1, Math.min(depth, MAX_FRAMES_REPORTED))
-                .mapToObj(fromTop -> thread.calls.getAtIndex(JAVA_INT, depth - fromTop))
-                .toList();
+        IntStream leaf = IntStream.of((int) instance.get(JAVA_LONG, LEAF)).filter(index -> index != NO_LEAF);
+        IntStream callers = IntStream.rangeClosed(1, Math.min(depth, MAX_FRAMES_REPORTED))
+                .map(fromTop -> thread.calls.getAtIndex(JAVA_INT, depth - fromTop));
+        return IntStream.concat(leaf, callers).boxed().toList();
     }
 
     /** The numbers are those of {@code wasm_rt_trap_t}, and the binding's own. */

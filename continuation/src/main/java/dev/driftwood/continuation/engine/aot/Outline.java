@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.engine.aot;
 
 import dev.driftwood.continuation.engine.Guest;
+import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.engine.Skeleton;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -75,6 +76,12 @@ final class Outline {
         return IntStream.range(0, importCount)
                 .mapToObj(index -> typeOf(index).params().size())
                 .toList();
+    }
+
+    long initialBytes() {
+        return module.memorySection()
+                .map(section -> (long) section.getMemory(0).limits().initialPages() * Host.WASM_PAGE_BYTES)
+                .orElse(0L);
     }
 
     /** What {@code binding.h} expects to be defined. */

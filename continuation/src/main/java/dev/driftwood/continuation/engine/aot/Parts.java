@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -31,6 +32,16 @@ final class Parts {
     private static final Pattern IMPORT_CALL = Pattern.compile("\\(\\*Z_hostZ_(\\d+)\\)\\(instance->Z_host_instance");
     private static final Pattern CALL = Pattern.compile("w2c_f\\d+\\(instance|CALL_INDIRECT");
 
+    private static final Map<String, String> PRELUDE_EDITS = Map.of(
+            // This barrier keeps an unused load alive for a signal handler's sake. Here the check is explicit.
+            "#define wasm_asm __asm__",
+            "#define wasm_asm(...)",
+            // Memory never shrinks, so what clang can prove to lie within its first size needs no check: most tables.
+            "#define MEMCHECK(mem, a, t) RANGE_CHECK(mem, a, sizeof(t))",
+            """
+            #define DW_IS_SURE(truth) (__builtin_constant_p(truth) && (truth))
+            #define MEMCHECK(mem, a, t) if (!DW_IS_SURE(a + sizeof(t) <= DW_LEAST_BYTES)) RANGE_CHECK(mem, a, sizeof(t))""");
+
     private final Job job;
     private final List<Path> written = new ArrayList<>();
     private final StringBuilder declarations = new StringBuilder();
@@ -47,11 +58,10 @@ final class Parts {
                 #define WASM_RT_USE_STACK_DEPTH_COUNT 0
                 #define Z_guest_instance_t wasm2c_instance_t
                 """);
+        header.append("#define DW_LEAST_BYTES " + outline.initialBytes() + "\n");
         try (BufferedReader lines = Files.newBufferedReader(translated)) {
             for (String line = next(lines); !line.startsWith(END_OF_PRELUDE); line = next(lines)) {
-                // Its barrier keeps an unused load alive for a signal handler's sake. Here the check is explicit.
-                header.append(line.equals("#define wasm_asm __asm__") ? "#define wasm_asm(...)" : line)
-                        .append('\n');
+                header.append(PRELUDE_EDITS.getOrDefault(line, line)).append('\n');
             }
             parts.takeFunctions(lines);
         }
@@ -94,11 +104,12 @@ final class Parts {
 
     private static String instrument(String index, CharSequence translated) {
         String function = IMPORT_CALL.matcher(translated).replaceAll("w2c_f$1(instance");
-        String enter = (CALL.matcher(function).find() ? "DW_ENTER(" : "DW_ENTER_LEAF(") + index + ")";
+        String kind = CALL.matcher(function).find() ? "" : "_LEAF";
         // Guest memory never overlaps the instance. Knowing so, clang keeps the memory's base and size in registers.
         return withPolls(function)
                 .replace("Z_guest_instance_t* instance", "Z_guest_instance_t* restrict instance")
-                .replace("FUNC_PROLOGUE", enter);
+                .replace("FUNC_PROLOGUE", "DW_ENTER" + kind + "(" + index + ")")
+                .replace("FUNC_EPILOGUE", "DW_LEAVE" + kind);
     }
 
     private static String withPolls(String function) {

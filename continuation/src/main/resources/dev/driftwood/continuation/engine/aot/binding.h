@@ -6,8 +6,9 @@
 typedef struct {
   wasm_rt_memory_t w2c_M0;
   volatile u32 stopped;
-  volatile u32 depth; /* these two are read after a trap, which clang cannot see */
-  volatile u32 *calls; /* the index of each running function, outermost first */
+  volatile u32 depth; /* these three are read after a trap, which clang cannot see */
+  volatile u32 *calls; /* the index of each running function that calls others, outermost first */
+  volatile s64 leaf; /* and of the innermost, if that calls none; else -1 */
   char *stack_floor;
   u64 (*host)(void *instance, s32 import, u64 *arguments); /* passing it tells clang that it may change */
   u64 host_threw;
@@ -26,15 +27,15 @@ enum { DW_STOPPED = 100, DW_HOST_THREW = 101 };
 #define DW_REQUIRE(condition, trap) (LIKELY(condition) ? (void)0 : wasm_rt_trap(trap))
 #define DW_POLL DW_REQUIRE(!instance->stopped, DW_STOPPED)
 
-#undef FUNC_PROLOGUE
-#undef FUNC_EPILOGUE
 #undef CALL_INDIRECT
-#define DW_ENTER_LEAF(index) const u32 dw_depth = instance->depth++; instance->calls[dw_depth] = index
-#define DW_ENTER(index) \
-  DW_ENTER_LEAF(index); \
-  DW_POLL;              \
+#define DW_ENTER_LEAF(index) instance->leaf = index
+#define DW_LEAVE_LEAF instance->leaf = -1
+#define DW_ENTER(index)                   \
+  const u32 dw_depth = instance->depth++; \
+  instance->calls[dw_depth] = index;      \
+  DW_POLL;                                \
   DW_REQUIRE(dw_depth < DW_MAX_DEPTH && (char *)__builtin_frame_address(0) > instance->stack_floor, WASM_RT_TRAP_EXHAUSTION)
-#define FUNC_EPILOGUE instance->depth = dw_depth
+#define DW_LEAVE instance->depth = dw_depth
 #define CALL_INDIRECT(table, pointer_type, type_index, at, owner, ...)                                          \
   (DW_REQUIRE(at < DW_TABLE_SIZE && dw_table[at].type == DW_TYPE_##type_index, WASM_RT_TRAP_CALL_INDIRECT), \
    ((pointer_type)dw_table[at].function)(instance __VA_OPT__(, ) __VA_ARGS__))
