@@ -23,6 +23,8 @@ import java.util.Properties;
 record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
     private static final String NODE_MAIN = "dev.driftwood.node.Main";
     private static final int FOUNDING_SEEDS = 3;
+    /** As in scripts/size_node.sh. Nodes that have no cores of their own count as small too. */
+    private static final int MAX_CORES_OF_A_SMALL_NODE = 4;
     /**
      * The child waits for a line before it becomes the node. By then its id is on disk and it is inside its limits,
      * and if the lab crashes first, it sees the end of its input and leaves.
@@ -71,6 +73,10 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         options.add("-XX:ErrorFile=" + folder.home(member).resolve("hs_err_pid%p.log"));
         if (spec.memory() != null) {
             options.add("-XX:MaxRAM=" + spec.memory().bytes());
+        }
+        if (spec.cores() == null || spec.cores() <= MAX_CORES_OF_A_SMALL_NODE) {
+            options.add("@" + Checkout.root().resolve("scripts/small_node.options"));
+            options.add("-XX:CompilerDirectivesFile=" + Checkout.root().resolve("scripts/small_node.json"));
         }
         options.addAll(spec.jvmOptions());
         options.addAll(jvmOptions);

@@ -41,9 +41,6 @@ public final class Demo {
     /** Below this, more JVMs make the demo slower than their longer journeys are worth. */
     private static final int CORES_FOR_SIX_NODES = 6;
 
-    /** On few cores the optimising compiler takes them from the demo, which ends before its work would pay. */
-    private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
-
     private final Narrator narrator = new Narrator();
     private final List<Journey> journeys = new ArrayList<>();
     private final Path folder;
@@ -60,9 +57,7 @@ public final class Demo {
     public static void run(Path folder) {
         // A folder of its own for each run, so that nothing that was in the given one is ever deleted.
         Path nodes = folder.resolve("logs").resolve(UUID.randomUUID().toString().substring(0, 8));
-        ClusterSpec spec = Runtime.getRuntime().availableProcessors() < CORES_FOR_SIX_NODES
-                ? ClusterSpec.of(4, 1).withJvmOptions(QUICK_COMPILER_ONLY)
-                : ClusterSpec.of(6, 1);
+        ClusterSpec spec = ClusterSpec.of(Runtime.getRuntime().availableProcessors() < CORES_FOR_SIX_NODES ? 4 : 6, 1);
         try (var cluster = LocalCluster.create(nodes, spec)) {
             try {
                 new Demo(folder, cluster).tell();

@@ -70,7 +70,8 @@ class ThumbnailTest {
         bench.shell("cjpeg " + options + " noisy.ppm >source; djpeg -rgb -scale 1/8 -outfile eighth.ppm source");
         bench.runLikeNative("thumbnail", "'source': 'b/source', 'quality': 100, 'max_side': 149", "out.jpg");
 
-        assertThat(bench.djpeg("out.jpg").likenessDb(bench.render("-i eighth.ppm"))).isGreaterThan(50);
+        assertThat(bench.djpeg("out.jpg").likenessDb(bench.render("-i eighth.ppm")))
+                .isGreaterThan(50);
     }
 
     @ParameterizedTest
