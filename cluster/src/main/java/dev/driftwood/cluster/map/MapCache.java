@@ -33,11 +33,15 @@ public final class MapCache implements Transport.Directory {
     private final List<Consumer<NodeId>> doubtListeners = new CopyOnWriteArrayList<>();
     private volatile ClusterMap current = ClusterMap.NONE;
 
+    /** Kept ready, since at a founding every node asks a seed for it at once. */
+    private MapUpdate whole = MapUpdates.whole(current);
+
     public MapCache(Path dataDir) throws IOException {
         this.file = new SealedFile(dataDir.resolve("map"), FORMAT);
         Optional<byte[]> saved = file.read();
         if (saved.isPresent()) {
-            current = MapUpdates.decode(MapUpdate.parseFrom(saved.get()));
+            whole = MapUpdate.parseFrom(saved.get());
+            current = MapUpdates.decode(whole);
         }
     }
 
@@ -66,8 +70,9 @@ public final class MapCache implements Transport.Directory {
         if (map.epoch() <= current.epoch() || (current.isFounded() && map.cluster() != current.cluster())) {
             return;
         }
+        whole = MapUpdates.whole(map);
         try {
-            file.replace(MapUpdates.whole(map).toByteArray());
+            file.replace(whole.toByteArray());
         } catch (IOException e) {
             // A full disk must not stop reads, and all that an older copy costs after a restart is a redirect.
             log.warn("Cannot save {}: {}", map, e.toString());
@@ -92,7 +97,8 @@ public final class MapCache implements Transport.Directory {
 
     /** What brings a peer that has the given epoch up to this node's. */
     public synchronized MapUpdate updateSince(long epoch) {
-        return MapUpdates.between(remembered(epoch), current);
+        ClusterMap base = remembered(epoch);
+        return base.isFounded() ? MapUpdates.between(base, current) : whole;
     }
 
     @Override

@@ -84,7 +84,12 @@ final class Discovery {
                 .limit(MAX_ACQUAINTANCES_ASKED)
                 .forEach(addresses::add);
         Map<Address, KnockReply> replies = FanOut.ask(addresses, this::knock);
-        if (replies.values().stream().anyMatch(KnockReply::getHasCluster)) {
+        List<Address> sources = replies.entrySet().stream()
+                .filter(reply -> reply.getValue().getHasCluster())
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!sources.isEmpty()) {
+            Gossip.anyOf(sources).ifPresent(gossip::compareWith);
             return maps.current().isFounded() ? Optional.empty() : Optional.of("fetching the map");
         }
         for (Address seed : seeds) {
@@ -110,11 +115,7 @@ final class Discovery {
                 .setProfile(MapUpdates.profileOf(self))
                 .build();
         try {
-            KnockReply reply = transport.call(address, KNOCK, knock, Deadline.after(CALL_TIMEOUT));
-            if (reply.getHasCluster() && !maps.current().isFounded()) {
-                gossip.compareWith(address);
-            }
-            return Optional.of(reply);
+            return Optional.of(transport.call(address, KNOCK, knock, Deadline.after(CALL_TIMEOUT)));
         } catch (CallFailed e) {
             log.debug("{}", e.getMessage());
             return Optional.empty();

@@ -155,7 +155,7 @@ final class Gossip implements AutoCloseable {
         }
     }
 
-    private static Optional<Address> anyOf(List<Address> addresses) {
+    static Optional<Address> anyOf(List<Address> addresses) {
         return addresses.isEmpty()
                 ? Optional.empty()
                 : Optional.of(addresses.get(ThreadLocalRandom.current().nextInt(addresses.size())));
