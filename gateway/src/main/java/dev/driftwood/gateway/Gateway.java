@@ -2,6 +2,7 @@ package dev.driftwood.gateway;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.membership.Membership;
@@ -52,6 +53,7 @@ public final class Gateway implements AutoCloseable {
             Membership membership,
             ObjectStore store,
             InvocationService functions,
+            Turnstile turnstile,
             BooleanSupplier isReady,
             Supplier<String> scrapeMetrics) {}
 
@@ -61,7 +63,7 @@ public final class Gateway implements AutoCloseable {
         long quarter = settings.memoryBytes() / 4;
         var keys = new Keys(node.store());
         var authenticator = new Authenticator(settings.credentials(), keys::permissionsOf, clock);
-        var s3 = new S3Api(node.store(), admission("http_objects", 3 * quarter, meters), clock);
+        var s3 = new S3Api(node.store(), admission("http_objects", 3 * quarter, node.turnstile(), meters), clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions()::hotObjects);
         var invocations = new InvocationEndpoints(node.functions().invocations());
         List<Endpoint> endpoints = Stream.of(
@@ -75,7 +77,7 @@ public final class Gateway implements AutoCloseable {
                         console.endpoints())
                 .flatMap(List::stream)
                 .toList();
-        var json = new JsonApi(endpoints, admission("http_requests", quarter, meters));
+        var json = new JsonApi(endpoints, admission("http_requests", quarter, node.turnstile(), meters));
         var router = new Router(authenticator, json, s3, meters);
         this.server = new HttpServer(settings.address(), settings.tls(), HttpLimits.DEFAULT, router);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
@@ -97,13 +99,13 @@ public final class Gateway implements AutoCloseable {
         server.close();
     }
 
-    private static Admission admission(String name, long bytes, MeterRegistry meters) {
+    private static Admission admission(String name, long bytes, Turnstile turnstile, MeterRegistry meters) {
         var budget = new Budget(name, bytes);
         Gauge.builder("driftwood.http.buffered", budget, Budget::usedBytes)
                 .description("Memory admitted for bodies in transit")
                 .baseUnit("bytes")
                 .tag("budget", name)
                 .register(meters);
-        return new Admission(budget);
+        return new Admission(budget, turnstile);
     }
 }

@@ -3,6 +3,7 @@ package dev.driftwood.invocation;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.MapCache;
@@ -21,7 +22,6 @@ import dev.driftwood.invocation.host.Admission;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
-import dev.driftwood.invocation.host.Lag;
 import dev.driftwood.invocation.host.LocalHomes;
 import dev.driftwood.invocation.host.Quotes;
 import dev.driftwood.invocation.host.Reports;
@@ -60,7 +60,13 @@ public final class InvocationService implements AutoCloseable {
             Policy placement, EngineChoice engine, boolean reuse, long memoryBytes, int cores, Path spillFolder) {}
 
     /** What it needs of the modules above. */
-    public record Cluster(Transport transport, MapCache maps, Liveness liveness, Groups groups, ObjectStore store) {}
+    public record Cluster(
+            Transport transport,
+            MapCache maps,
+            Liveness liveness,
+            Groups groups,
+            ObjectStore store,
+            Turnstile turnstile) {}
 
     private final Demand demand = new Demand(System::nanoTime);
     private final Lodgings lodgings;
@@ -71,7 +77,6 @@ public final class InvocationService implements AutoCloseable {
     private final Reports reports;
     private final Admission admission;
     private final LocalHomes localHomes;
-    private final Lag lag = new Lag();
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
 
@@ -97,7 +102,7 @@ public final class InvocationService implements AutoCloseable {
         modules = new Modules(cluster.store(), settings.engine(), settings.cores());
         functions = new Functions(cluster.store(), modules);
         reports = new Reports(transport, cluster.maps(), claims);
-        admission = new Admission(workers, lag, demand, habits, lodgings::hasRoom, System::nanoTime);
+        admission = new Admission(workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,
@@ -147,7 +152,6 @@ public final class InvocationService implements AutoCloseable {
 
     private void tick() {
         try {
-            lag.probe();
             demand.fade();
             reports.send();
             localHomes.review();

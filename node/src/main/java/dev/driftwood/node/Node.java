@@ -2,6 +2,7 @@ package dev.driftwood.node;
 
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.RatisGroups;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.liveness.Liveness;
@@ -57,7 +58,8 @@ final class Node implements AutoCloseable {
         // Each of these registers its machine with the groups, which must know them all before they start.
         var membership = own(new Membership(config.membership(), identity, transport, maps, groups, meters));
         var store = own(new ReplicatedStore(config.store(), transport, maps, liveness, groups, meters));
-        var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store);
+        var turnstile = new Turnstile(config.functions().cores(), transport.lag()::recent, meters);
+        var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, turnstile);
         functions = own(new InvocationService(config.functions(), cluster, meters));
 
         config.transport().tls().ifPresent(tls -> watchCertificates(tls, meters));
@@ -67,8 +69,8 @@ final class Node implements AutoCloseable {
         store.start();
 
         BooleanSupplier isReady = () -> membership.isReady() && groups.isReady();
-        var services =
-                new Gateway.Services(transport, maps, groups, membership, store, functions, isReady, meters::scrape);
+        var services = new Gateway.Services(
+                transport, maps, groups, membership, store, functions, turnstile, isReady, meters::scrape);
         gateway = own(new Gateway(config.gateway(), services, meters));
     }
 

@@ -56,7 +56,8 @@ final class AnsweringConnection extends Connection {
             request.body().add(payload);
             if (request.body().isWhole()) {
                 arriving.remove(call);
-                services.run(() -> answer(call, request));
+                long arrivedAt = System.nanoTime();
+                services.run(() -> answer(call, request, System.nanoTime() - arrivedAt));
                 return;
             }
         }
@@ -90,17 +91,18 @@ final class AnsweringConnection extends Connection {
         arriving.clear();
     }
 
-    private void answer(long call, Request request) {
+    private void answer(long call, Request request, long waitedNanos) {
+        services.lag().waitedHere(waitedNanos);
         Deadline deadline = request.caller().deadline();
         try (var _ = request.room()) {
             Parcel<? extends MessageLite> reply = request.service().answer(request.body(), request.caller());
             try {
-                send(call, Head.newBuilder(), reply, deadline);
+                send(call, Head.newBuilder().setWaitedNanos(waitedNanos), reply, deadline);
             } finally {
                 reply.whenSent().run();
             }
         } catch (CallFailed failure) {
-            send(call, headOf(failure), Parcel.of(Empty.getDefaultInstance()), deadline);
+            send(call, headOf(failure).setWaitedNanos(waitedNanos), Parcel.of(Empty.getDefaultInstance()), deadline);
         }
     }
 

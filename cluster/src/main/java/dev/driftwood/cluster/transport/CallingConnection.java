@@ -36,6 +36,7 @@ final class CallingConnection extends Connection {
     private final NodeId node;
     private final Peer peer;
     private final Ticker ticker;
+    private final Lag lag;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -47,6 +48,7 @@ final class CallingConnection extends Connection {
         final CountDownLatch ended = new CountDownLatch(1);
         final Deadline deadline;
         Head head = Head.getDefaultInstance();
+        long repliedAt;
 
         @Nullable
         Arrival reply;
@@ -69,11 +71,12 @@ final class CallingConnection extends Connection {
         }
     }
 
-    CallingConnection(Channel channel, NodeId node, Peer peer, Ticker ticker) {
+    CallingConnection(Channel channel, NodeId node, Peer peer, Ticker ticker, Lag lag) {
         super(channel);
         this.node = node;
         this.peer = peer;
         this.ticker = ticker;
+this.lag = lag;
     }
 
     boolean isOpen() {
@@ -132,6 +135,8 @@ final class CallingConnection extends Connection {
         if (call.reply == null || !call.reply.isWhole()) {
             throw new CallFailed.NoReply(describe(rpc, "the connection or the reply broke off"));
         }
+        lag.waitedHere(System.nanoTime() - call.repliedAt);
+        lag.waitedAtPeer(call.head.getWaitedNanos());
         return switch (call.head.getStatus()) {
             case ANSWERED -> call.reply.open(rpc.replies());
             case REFUSED -> throw new CallFailed.Refused(call.head.getReason());
@@ -159,6 +164,7 @@ final class CallingConnection extends Connection {
         if (call != null && call.reply != null) {
             call.reply.add(payload);
             if (call.reply.isWhole()) {
+                call.repliedAt = System.nanoTime();
                 call.ended.countDown();
             }
         }

@@ -30,6 +30,7 @@ final class Services implements AutoCloseable {
 
     private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Map<Lane, Budget> budgets = new EnumMap<>(Lane.class);
+    private final Lag lag = new Lag();
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
 
@@ -88,6 +89,10 @@ final class Services implements AutoCloseable {
         return budget.tryTake(bytes + CALL_OVERHEAD_BYTES)
                 .orElseThrow(() ->
                         CallFailed.Refused.busy("no room for " + bytes + " bytes in the " + budget.name() + " lane"));
+    }
+
+    Lag lag() {
+        return lag;
     }
 
     void run(Runnable handler) {

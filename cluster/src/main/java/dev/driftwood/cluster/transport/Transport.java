@@ -79,6 +79,10 @@ public final class Transport implements AutoCloseable {
         return sockets.self().node();
     }
 
+    public Lag lag() {
+        return services.lag();
+    }
+
     public Address address() {
         return sockets.self().address();
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
 import dev.driftwood.gateway.api.Json.Problem;
@@ -96,6 +97,7 @@ public final class InvocationEndpoints {
     }
 
     private Response find(Endpoint.Call call) throws RequestFailure {
+        call.admission().awaitTurn(Flow.OUTCOMES, ErrorCode.OVERLOADED);
         try {
             InvocationRecord record = invocations
                     .find(call.caller().invocationPrefix() + call.variable())

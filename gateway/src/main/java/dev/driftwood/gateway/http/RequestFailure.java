@@ -20,6 +20,12 @@ public final class RequestFailure extends IOException {
         this.explanation = explanation;
     }
 
+    /** It is an answer and not a bug, and an overloaded node makes thousands a second. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
     public ErrorCode code() {
         return code;
     }

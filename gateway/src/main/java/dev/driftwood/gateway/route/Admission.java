@@ -2,15 +2,23 @@ package dev.driftwood.gateway.route;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.admission.Flow;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import java.time.Duration;
 
-/** Lets a request have memory for its bodies, or refuses it before anything has been done. */
-public record Admission(Budget budget) {
+/** Lets a request have its turn, and memory for its bodies, or refuses it before anything has been done. */
+public record Admission(Budget budget, Turnstile turnstile) {
     private static final Duration MAX_WAIT = Duration.ofMillis(1500);
+
+    public void awaitTurn(Flow flow, ErrorCode refusal) throws RequestFailure {
+        if (!turnstile.pass(flow)) {
+            throw refusal.because("The cluster is overloaded. Nothing was done: try again in a moment.");
+        }
+    }
 
     /** A request that needs more than the whole budget gets all of it, and so runs alone. */
     public Budget.Lease admit(long bytes) throws RequestFailure {

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
@@ -15,6 +16,7 @@ import java.time.InstantSource;
 
 /** Sends each S3 request to its operation, and words errors as S3 does. */
 public final class S3Api implements Api {
+    private final Admission admission;
     private final Buckets buckets;
     private final Listings listings;
     private final Downloads downloads;
@@ -26,6 +28,7 @@ public final class S3Api implements Api {
     public S3Api(ObjectStore store, Admission admission, InstantSource clock) {
         var storage = new Storage(store, admission);
         var staging = new Staging(store, clock);
+        this.admission = admission;
         this.buckets = new Buckets(storage);
         this.listings = new Listings(storage);
         this.downloads = new Downloads(storage);
@@ -45,6 +48,7 @@ public final class S3Api implements Api {
 
     /** Answers a {@code GET} or {@code HEAD} that has been authorized elsewhere. */
     public Response download(ObjectName name, Request request) throws RequestFailure {
+        admission.awaitTurn(Flow.OBJECT_READS, ErrorCode.OVERLOADED);
         return downloads.serve(name, request);
     }
 
@@ -71,6 +75,8 @@ public final class S3Api implements Api {
 
     private Response perform(Operation operation, Resource resource, Request request, Caller caller)
             throws IOException {
+        boolean reads = request.method().equals("GET") || request.method().equals("HEAD");
+        admission.awaitTurn(reads ? Flow.OBJECT_READS : Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         String bucket = resource.bucket();
         return switch (operation) {
             case LIST_BUCKETS -> buckets.list(caller);

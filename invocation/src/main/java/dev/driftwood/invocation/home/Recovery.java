@@ -41,19 +41,14 @@ public final class Recovery {
     static final int MAX_ATTEMPTS = 5;
     static final Duration PERIOD = Duration.ofMinutes(10);
 
-    /** A node that lags hears reports late. Second attempts at work that is only slow would make it lag more. */
-    private static final int LAGS_IN_QUIET = 8;
-
     private static final Duration AGE_STEP = Duration.ofSeconds(1);
     private static final int MAX_AGED_AT_ONCE = 20_000;
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     /** Where recovery's new attempts run. */
     public interface Runner {
-        boolean hasRoom();
-
-        /** How long this node's own work now waits for a core. */
-        Duration lag();
+        /** Whether there is room for another attempt now. If so, it is counted as started. */
+        boolean admitRetry();
 
         /** Starts an attempt that first replays the history in the verdict. */
         void start(ShardId home, Verdict granted);
@@ -139,8 +134,7 @@ public final class Recovery {
         }
         var number = new InvocationNumber(home, entry.getSequence());
         int attempts = entry.getAttempts() - entry.getReprievedAt();
-        Duration quiet = QUIET.multipliedBy(Math.max(1, attempts))
-                .plus(node.runner().lag().multipliedBy(LAGS_IN_QUIET));
+        Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean isQuiet = now() - watch.heardAt >= quiet.toNanos();
 
         if (entry.hasClosing()) {
@@ -155,7 +149,7 @@ public final class Recovery {
         } else if (isQuiet && attempts >= MAX_ATTEMPTS) {
             String why = "each of " + attempts + " attempts was lost, with its node or for lack of memory";
             handle(watch, entry, () -> giveUp(number, entry, "too_many_attempts", why));
-        } else if (isQuiet && node.runner().hasRoom()) {
+        } else if (isQuiet && node.runner().admitRetry()) {
             handle(watch, entry, () -> retry(number, entry));
         }
     }

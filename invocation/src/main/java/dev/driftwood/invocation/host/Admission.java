@@ -1,17 +1,23 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.cluster.admission.Flow;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
 import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Sheds work before it is accepted, by the queue that it would meet. Thread-safe.
+ * Sheds invocations before they are accepted, by the wait for a core that they would meet. Functions queue for workers,
+ * and that wait is forecast here. Their commits and messages queue with all the node's other work, which the
+ * {@link Turnstile} paces. Thread-safe.
  *
  * <p>A burst may build a long queue, since that drains by itself and refusing it would help nobody. A queue that
  * <em>stands</em> means overload: from then on it is held short, so that what is accepted is also on time. The heaviest
@@ -29,8 +35,7 @@ public final class Admission {
     /** Once it is accepted, an invocation takes about as long again to reach a queue where it can be seen. */
     private static final int UNSEEN_FOR_EACH_ACCEPTING = 2;
 
-    /** An invocation meets the node's lag again at each of its commits and messages. */
-    private static final int LAGS_MET = 10;
+    private static final int REFUSALS_REMEMBERED = 1 << 14;
 
     /** How long new work would wait for one of this node's own cores. */
     public interface Cores {
@@ -39,23 +44,36 @@ public final class Admission {
         int count();
     }
 
+    public interface Ticket extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     private final Cores cores;
-    private final Lag lag;
+    private final Turnstile turnstile;
     private final Demand demand;
     private final Habits habits;
     private final BooleanSupplier hasMemory;
     private final LongSupplier nanoTime;
     private final AtomicLong acceptingNanos = new AtomicLong();
-    private final CommitPace commits = new CommitPace();
+
+    /** Hashes of ids. A collision only puts an invocation in the wrong line. */
+    private final AtomicIntegerArray turnedAway = new AtomicIntegerArray(REFUSALS_REMEMBERED);
+
     private volatile boolean leaving;
     private long longSince;
     private long lastLongAt;
     private long sheddingUntil;
 
     public Admission(
-            Cores cores, Lag lag, Demand demand, Habits habits, BooleanSupplier hasMemory, LongSupplier nanoTime) {
+            Cores cores,
+            Turnstile turnstile,
+            Demand demand,
+            Habits habits,
+            BooleanSupplier hasMemory,
+            LongSupplier nanoTime) {
         this.cores = cores;
-        this.lag = lag;
+        this.turnstile = turnstile;
         this.demand = demand;
         this.habits = habits;
         this.hasMemory = hasMemory;
@@ -73,46 +91,50 @@ public final class Admission {
         return !leaving && cores.waitFor(false).compareTo(FULL_QUEUE) < 0 && hasMemory.getAsBoolean();
     }
 
-    Duration lag() {
-        return lag.typical();
+    /** Recovery keeps the same pace as new work, and goes first. */
+    boolean admitRetry() {
+        return hasRoom() && turnstile.tryJump(Flow.RESENDS);
     }
 
-    /** Close the ticket once the acceptance has committed or failed. Until then it keeps a burst from all slipping in. */
-    public Optional<Ticket> admit(String code, String arguments) {
-        Demand.Standing flow = demand.standingOf(code, arguments);
-        Duration seen = Collections.max(List.of(flow.queueing(), cores.waitFor(habits.startsShort(code))));
-        Duration unseen = Duration.ofNanos(acceptingNanos.get() * UNSEEN_FOR_EACH_ACCEPTING / cores.count());
-        if (!hasRoom() || seen.plus(unseen).compareTo(FULL_QUEUE) >= 0 || !admits(seen, flow.weight())) {
+    /**
+     * This may wait at the turnstile. Close the ticket once the function has started, or will not. Until then it keeps a
+     * burst from all slipping in.
+     *
+     * @param follows whether it will take over another's work, and so needs only short turns
+     */
+    Optional<Ticket> admit(Request request, boolean follows) {
+        String code = request.getCode().getHash();
+        Demand.Standing flow = demand.standingOf(code, request.getArguments());
+        long cpuNanos = follows ? 0 : flow.legCpu().toNanos();
+        boolean hasWorkers = follows ? admits(cores.waitFor(true), 1) : hasWorkersFor(flow, habits.startsShort(code));
+        if (!hasWorkers || !hasRoom()) {
             return Optional.empty();
         }
-        return ticket(flow.legCpu().toNanos());
-    }
-
-    /** For an invocation that will take over another's work, and so needs only short turns. */
-    public Optional<Ticket> admitFollower() {
-        return hasRoom() && admits(cores.waitFor(true), 1) ? ticket(0) : Optional.empty();
-    }
-
-    private Optional<Ticket> ticket(long cpuNanos) {
-        long beganAt = nanoTime.getAsLong();
-        if (commits.isSaturated(beganAt)) {
-            return Optional.empty();
-        }
-        commits.begin();
         acceptingNanos.addAndGet(cpuNanos);
-        return Optional.of(() -> {
-            acceptingNanos.addAndGet(-cpuNanos);
-            commits.end(beganAt, nanoTime.getAsLong());
-        });
+        Ticket ticket = () -> acceptingNanos.addAndGet(-cpuNanos);
+        if (passes(request.getId(), flow.name())) {
+            return Optional.of(ticket);
+        }
+        ticket.close();
+        return Optional.empty();
     }
 
-    public interface Ticket extends AutoCloseable {
-        @Override
-        void close();
+    private boolean passes(String id, String flow) {
+        int slot = Math.floorMod(id.hashCode(), REFUSALS_REMEMBERED);
+        boolean passes = turnstile.pass(turnedAway.get(slot) == id.hashCode() ? Flow.RESENDS : Flow.invocations(flow));
+        if (!passes) {
+            turnedAway.set(slot, id.hashCode());
+        }
+        return passes;
     }
 
-    private synchronized boolean admits(Duration forCores, double weight) {
-        Duration queue = forCores.plus(lag().multipliedBy(LAGS_MET));
+    private boolean hasWorkersFor(Demand.Standing flow, boolean startsShort) {
+        Duration seen = Collections.max(List.of(flow.queueing(), cores.waitFor(startsShort)));
+        Duration unseen = Duration.ofNanos(acceptingNanos.get() * UNSEEN_FOR_EACH_ACCEPTING / cores.count());
+        return seen.plus(unseen).compareTo(FULL_QUEUE) < 0 && admits(seen, flow.weight());
+    }
+
+    private synchronized boolean admits(Duration queue, double weight) {
         long now = nanoTime.getAsLong();
         if (queue.compareTo(LIGHTEST_FLOWS_QUEUE) > 0) {
             if (now - lastLongAt > STANDING.toNanos() / 2) {

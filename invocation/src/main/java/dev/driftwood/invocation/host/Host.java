@@ -22,7 +22,6 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -69,19 +68,12 @@ public final class Host implements Recovery.Runner {
     }
 
     public Optional<Admission.Ticket> admit(Request request) {
-        return reuse.covers(request)
-                ? admission.admitFollower()
-                : admission.admit(request.getCode().getHash(), request.getArguments());
+        return admission.admit(request, reuse.covers(request));
     }
 
     @Override
-    public boolean hasRoom() {
-        return admission.hasRoom();
-    }
-
-    @Override
-    public Duration lag() {
-        return admission.lag();
+    public boolean admitRetry() {
+        return admission.admitRetry();
     }
 
     @Override
@@ -114,7 +106,7 @@ public final class Host implements Recovery.Runner {
     boolean receive(Luggage luggage, ByteBuffer continuation) {
         int bytes = continuation.remaining();
         Visit visit = visit(Attempt.unpack(luggage, bytes, here));
-        if (!hasRoom() || !visit.lodger().tryHold(bytes)) {
+        if (!admission.hasRoom() || !visit.lodger().tryHold(bytes)) {
             return false;
         }
         // The encoded form is let go as soon as it is restored, though the visit may last for seconds.

@@ -30,12 +30,14 @@ public final class Demand {
     private long fadedAt;
 
     private static final class Flow {
+        final String name;
         double cpuNanos;
         double legs;
         long legsEver;
         long queuedUntil;
 
-        Flow(long now) {
+        Flow(String name, long now) {
+            this.name = name;
             queuedUntil = now;
         }
 
@@ -49,7 +51,7 @@ public final class Demand {
      * @param queueing what the flow's last leg was quoted, less the time since
      * @param weight its recent work, as a share of the heaviest flow's
      */
-    public record Standing(Duration queueing, Duration legCpu, double weight) {}
+    public record Standing(String name, Duration queueing, Duration legCpu, double weight) {}
 
     public Demand(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -62,8 +64,8 @@ public final class Demand {
         boolean isTracked = reads.size() < MAX_TRACKED || reads.containsKey(key);
         boolean isHot = isTracked && reads.merge(key, 1.0, Double::sum) >= HOT_READS;
         Flow flow = isHot
-                ? hotObjects.computeIfAbsent(key, _ -> new Flow(now))
-                : functions.computeIfAbsent(code, _ -> new Flow(now));
+                ? hotObjects.computeIfAbsent(key, _ -> new Flow(key, now))
+                : functions.computeIfAbsent(code, _ -> new Flow(code, now));
         flow.cpuNanos += (double) leg.cpuNanos();
         flow.legs++;
         flow.legsEver++;
@@ -85,9 +87,10 @@ public final class Demand {
                 .filter(hot -> arguments.contains('"' + hot.getKey() + '"'))
                 .map(Map.Entry::getValue)
                 .max(Comparator.comparingDouble(each -> each.cpuNanos))
-                .orElseGet(() -> functions.getOrDefault(code, new Flow(now)));
+                .orElseGet(() -> functions.getOrDefault(code, new Flow(code, now)));
         double heaviest = Math.max(heaviestOf(hotObjects), heaviestOf(functions));
         return new Standing(
+                flow.name,
                 Duration.ofNanos(Math.max(0, flow.queuedUntil - now)),
                 Duration.ofNanos(flow.legs > 0 ? (long) (flow.cpuNanos / flow.legs) : 0),
                 flow.cpuNanos / heaviest);

@@ -2,10 +2,15 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
 import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Request;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +21,9 @@ class AdmissionTest {
     private long now;
     private int objects;
     private final Demand demand = new Demand(() -> now);
-    private final Lag lag = new Lag();
+    private final Turnstile turnstile = new Turnstile(2, () -> Duration.ZERO, new SimpleMeterRegistry());
     private final Admission admission =
-            new Admission(new IdleCores(), lag, demand, new Habits(), () -> true, () -> now);
+            new Admission(new IdleCores(), turnstile, demand, new Habits(), () -> true, () -> now);
 
     @Test
     void aBurstIsAdmittedThoughItsQueueIsLong() {
@@ -29,9 +34,8 @@ class AdmissionTest {
     @Test
     void aBurstCannotAllSlipInBeforeItsQueueIsSeen() {
         quoted("photos/" + objects++, 0);
-        long admitted = IntStream.range(0, 1000)
-                .filter(_ -> admission.admit("thumbnail", "{}").isPresent())
-                .count();
+        long admitted =
+                IntStream.range(0, 1000).filter(_ -> admit("{}").isPresent()).count();
         assertThat(admitted).isBetween(10L, 100L);
     }
 
@@ -49,18 +53,6 @@ class AdmissionTest {
     }
 
     @Test
-    void aNodeWhoseOwnWorkLagsRefusesThoughNoFunctionIsQueuedButOnePauseIsNotLag() {
-        lag.record(Duration.ofSeconds(2).toNanos());
-        assertThat(admits("photos/any")).isTrue();
-
-        IntStream.range(0, 3).forEach(_ -> lag.record(Duration.ofMillis(300).toNanos()));
-        assertThat(admits("photos/any")).isFalse();
-
-        IntStream.range(0, 7).forEach(_ -> lag.record(0));
-        assertThat(admits("photos/any")).isTrue();
-    }
-
-    @Test
     void aHotObjectIsShedBeforeOtherWorkOfTheSameFunction() {
         overload();
         for (int i = 0; i < 200; i++) {
@@ -72,25 +64,9 @@ class AdmissionTest {
         assertThat(admits("photos/any")).isTrue();
     }
 
-    @Test
-    void whileEveryCommitIsSlowOnlyAFewAcceptancesAreUnderWay() {
-        IntStream.range(0, 8).forEach(_ -> acceptIn(Duration.ofMillis(500)));
-        var tickets = IntStream.range(0, 100)
-                .boxed()
-                .flatMap(_ -> admission.admit("append", "{}").stream())
-                .toList();
-        assertThat(tickets).hasSize(8);
-
-        tickets.getFirst().close();
-        assertThat(IntStream.range(0, 100))
-                .as("one was quick")
-                .allMatch(_ -> admission.admit("append", "{}").isPresent());
-    }
-
-    private void acceptIn(Duration time) {
-        try (var _ = admission.admit("append", "{}").orElseThrow()) {
-            now += time.toNanos();
-        }
+    private Optional<Admission.Ticket> admit(String arguments) {
+        var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("thumbnail"));
+        return admission.admit(request.setArguments(arguments).build(), false);
     }
 
     private void overload() {
@@ -107,7 +83,7 @@ class AdmissionTest {
     }
 
     private boolean admits(String key) {
-        var ticket = admission.admit("thumbnail", "{\"source\": \"" + key + "\"}");
+        var ticket = admit("{\"source\": \"" + key + "\"}");
         ticket.ifPresent(Admission.Ticket::close);
         return ticket.isPresent();
     }

@@ -140,12 +140,7 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
-    @Override
-    public boolean hasRoom() {
+    public boolean admitRetry() {
         return true;
     }
 

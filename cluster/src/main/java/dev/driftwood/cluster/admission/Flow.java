@@ -1,0 +1,25 @@
+package dev.driftwood.cluster.admission;
+
+/**
+ * Requests that stand in one line at the {@link Turnstile}.
+ *
+ * @param fare about what each costs the cluster, in look-ups
+ * @param isPatient whether its clients would only ask again at once, so that keeping them waiting is the cheaper answer
+ */
+public record Flow(String name, double fare, boolean isPatient) {
+    public static final Flow OBJECT_READS = new Flow("object reads", 1, true);
+    public static final Flow OBJECT_WRITES = new Flow("object writes", 2, true);
+
+    /** They pay half, since they collect work that is done already. */
+    public static final Flow OUTCOMES = new Flow("outcomes", 0.5, true);
+
+    private static final double INVOCATION_FARE = 4;
+
+    /** Invocations that this node has refused before. In a line of their own, they cannot crowd out new ones. */
+    public static final Flow RESENDS = new Flow("resends", INVOCATION_FARE, true);
+
+    /** @param of a function, or a hot object */
+    public static Flow invocations(String of) {
+        return new Flow(of, INVOCATION_FARE, false);
+    }
+}

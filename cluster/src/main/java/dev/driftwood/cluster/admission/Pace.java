@@ -1,0 +1,64 @@
+package dev.driftwood.cluster.admission;
+
+import java.time.Duration;
+
+/**
+ * A token bucket that fills more slowly the more a node lags. Not thread-safe.
+ *
+ * <p>The rate is a fixed, steep curve of the lag, so it settles wherever it meets what the cluster can do, with nothing
+ * to learn or to unlearn. A node that is cold or starved, and ten times slower, settles at about twice the lag.
+ *
+ * <pre>
+ *   lag, ms                         10      20    30    45   60   100 and more
+ *   fares a second for each core    10,800  1,350  400  119   50   10
+ * </pre>
+ */
+final class Pace {
+    private static final double USUAL_LAG_NANOS = Duration.ofMillis(30).toNanos();
+    private static final double USUAL_RATE = 400;
+    private static final int STEEPNESS = 3;
+    private static final double LEAST_RATE = 10;
+    private static final double MOST_RATE = 50_000;
+    private static final double BURST = 64;
+
+    private final int cores;
+    private double perSecond;
+    private double credit;
+    private long filledAt;
+
+    Pace(int cores, long now) {
+        this.cores = cores;
+        credit = burst();
+        filledAt = now;
+    }
+
+    void fill(Duration lag, long now) {
+        double curve = USUAL_RATE * Math.pow(USUAL_LAG_NANOS / (double) lag.toNanos(), STEEPNESS);
+        perSecond = cores * Math.clamp(curve, LEAST_RATE, MOST_RATE);
+        credit = Math.min(burst(), credit + perSecond * (double) (now - filledAt) / 1e9);
+        filledAt = now;
+    }
+
+    boolean tryTake(double fare) {
+        return takeAbove(0, fare);
+    }
+
+    /** Runs into debt, which holds everybody else back until it is paid. */
+    boolean tryBorrow(double fare) {
+        return takeAbove(-burst(), fare);
+    }
+
+    double faresIn(Duration time) {
+        return perSecond * (double) time.toNanos() / 1e9;
+    }
+
+    private boolean takeAbove(double least, double fare) {
+        boolean isEnough = credit - fare >= least;
+        credit -= isEnough ? fare : 0;
+        return isEnough;
+    }
+
+    private double burst() {
+        return BURST * cores;
+    }
+}
