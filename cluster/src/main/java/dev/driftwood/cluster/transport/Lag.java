@@ -24,7 +24,7 @@ public final class Lag {
     private final Mean atPeers = new Mean();
     private long foldedAt = System.nanoTime();
 
-    void waitedHere(long nanos) {
+    public void waitedHere(long nanos) {
         here.add(nanos);
     }
 

@@ -147,7 +147,9 @@ final class Ledger {
     private Verdict retry(Command.Retry retry) {
         return running(retry.getSequence())
                 .filter(entry -> entry.getAttempts() <= retry.getAttempt())
-                .map(entry -> entries.update(entry.toBuilder().setAttempts(retry.getAttempt())))
+                .map(entry -> entries.update(entry.toBuilder()
+                        .setAttempts(retry.getAttempt())
+                        .setExcused(Math.max(entry.getExcused(), retry.getExcused()))))
                 .map(entry -> verdict(true, entry).toBuilder()
                         .addAllIntents(entries.intents(entry))
                         .build())
@@ -165,7 +167,7 @@ final class Ledger {
     private Verdict reprieve(Command.Reprieve reprieve) {
         running(reprieve.getSequence())
                 .ifPresent(entry ->
-                        entries.update(entry.toBuilder().clearAgeMillis().setReprievedAt(entry.getAttempts())));
+                        entries.update(entry.toBuilder().clearAgeMillis().setExcused(entry.getAttempts())));
         return DENIED;
     }
 

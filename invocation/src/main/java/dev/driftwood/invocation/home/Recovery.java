@@ -94,6 +94,14 @@ public final class Recovery {
         return watch != null || sequence >= nextSequence;
     }
 
+    /** Notes that an attempt had to make room for others. That is no fault of the function's, so it does not count. */
+    public synchronized void heardEvicted(long sequence) {
+        Watch watch = watches.get(sequence);
+        if (watch != null) {
+            watch.wasEvicted = true;
+        }
+    }
+
     /** Call this a few times a second. It never waits. */
     public synchronized void review(Replica replica) throws NotApplied {
         State state = stateOf(replica);
@@ -133,7 +141,8 @@ public final class Recovery {
             return;
         }
         var number = new InvocationNumber(home, entry.getSequence());
-        int attempts = entry.getAttempts() - entry.getReprievedAt();
+        int excused = Math.min(entry.getAttempts(), entry.getExcused() + (watch.wasEvicted ? 1 : 0));
+        int attempts = entry.getAttempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean isQuiet = now() - watch.heardAt >= quiet.toNanos();
 
@@ -147,15 +156,17 @@ public final class Recovery {
                     + " s: an object that it reads is unreachable, or the cluster is overloaded";
             handle(watch, entry, () -> giveUp(number, entry, "timed_out", why));
         } else if (isQuiet && attempts >= MAX_ATTEMPTS) {
-            String why = "each of " + attempts + " attempts was lost, with its node or for lack of memory";
+            String why =
+                    "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             handle(watch, entry, () -> giveUp(number, entry, "too_many_attempts", why));
         } else if (isQuiet && node.runner().admitRetry()) {
-            handle(watch, entry, () -> retry(number, entry));
+            watch.wasEvicted = false;
+            handle(watch, entry, () -> retry(number, entry, excused));
         }
     }
 
-    private void retry(InvocationNumber number, Entry entry) throws HomeUnreachable {
-        Verdict verdict = node.homes().retry(number, entry.getAttempts() + 1);
+    private void retry(InvocationNumber number, Entry entry, int excused) throws HomeUnreachable {
+        Verdict verdict = node.homes().retry(number, entry.getAttempts() + 1, excused);
         if (verdict.getGranted()) {
             LOG.info("Its attempt went quiet; starting attempt {}", entry.getAttempts() + 1);
             node.runner().start(home, verdict);

@@ -12,6 +12,7 @@ final class Watch {
 
     long heardAt;
     boolean isBeingHandled;
+    boolean wasEvicted;
 
     private long seenAt;
     private long ageNanos;

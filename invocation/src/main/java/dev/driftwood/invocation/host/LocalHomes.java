@@ -50,6 +50,12 @@ public final class LocalHomes {
                 over.addNumbers(number);
             }
         }
+        for (WireNumber number : report.getEvictedList()) {
+            Recovery recovery = recoveries.get(new ShardId(number.getHome()));
+            if (recovery != null) {
+                recovery.heardEvicted(number.getSequence());
+            }
+        }
         return over.build();
     }
 }

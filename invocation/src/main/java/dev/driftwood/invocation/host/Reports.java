@@ -13,11 +13,13 @@ import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Numbers;
+import dev.driftwood.invocation.wire.WireNumber;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -36,6 +38,7 @@ public final class Reports {
     private final Gateways gateways;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
+    private final Set<InvocationNumber> evicted = ConcurrentHashMap.newKeySet();
 
     public Reports(Transport transport, MapCache maps, Gateways gateways) {
         this.transport = transport;
@@ -51,6 +54,9 @@ public final class Reports {
 
     void remove(Visit visit) {
         visits.remove(visit);
+        if (visit.lodger().wasEvicted()) {
+            evicted.add(visit.attempt().number());
+        }
     }
 
     public int attemptsHere() {
@@ -61,13 +67,21 @@ public final class Reports {
     public void send() {
         visits.forEach(this::noteIfDue);
         Map<NodeId, Numbers.Builder> reports = new HashMap<>();
-        for (InvocationNumber number : due.toArray(InvocationNumber[]::new)) {
-            due.remove(number);
+        drain(due, reports, Numbers.Builder::addNumbers);
+        drain(evicted, reports, Numbers.Builder::addEvicted);
+        reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
+    }
+
+    private void drain(
+            Set<InvocationNumber> news,
+            Map<NodeId, Numbers.Builder> reports,
+            BiConsumer<Numbers.Builder, WireNumber> add) {
+        for (InvocationNumber number : news.toArray(InvocationNumber[]::new)) {
+            news.remove(number);
             for (NodeId holder : maps.current().holders(number.home())) {
-                reports.computeIfAbsent(holder, _ -> Numbers.newBuilder()).addNumbers(number.toWire());
+                add.accept(reports.computeIfAbsent(holder, _ -> Numbers.newBuilder()), number.toWire());
             }
         }
-        reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
     }
 
     public void cancelAll() {

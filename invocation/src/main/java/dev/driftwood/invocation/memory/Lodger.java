@@ -25,6 +25,7 @@ public final class Lodger implements Supervisor, AutoCloseable {
     private long drawnBytes;
     private long spareBytes;
     private volatile boolean cancelled;
+    private volatile boolean evicted;
 
     Lodger(Lodgings lodgings, long beganAtNanos, LongSupplier ownersBytes) {
         this.ownersBytes = ownersBytes;
@@ -96,6 +97,16 @@ public final class Lodger implements Supervisor, AutoCloseable {
     @Override
     public boolean isCancelled() {
         return cancelled;
+    }
+
+    /** Whether it had to end because others had the memory, though it would have fitted by itself. */
+    public boolean wasEvicted() {
+        return evicted;
+    }
+
+    void evict() {
+        evicted = true;
+        cancel();
     }
 
     public void cancel() {

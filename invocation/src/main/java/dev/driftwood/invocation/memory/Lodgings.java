@@ -89,6 +89,9 @@ public final class Lodgings implements AutoCloseable {
                 }
                 lease = tryTake(lodger, bytes);
             }
+            if (lease.isEmpty() && deadline.hasPassed()) {
+                lodger.evict();
+            }
             return lease;
         } finally {
             waiting.remove(lodger);
@@ -103,7 +106,7 @@ public final class Lodgings implements AutoCloseable {
             holding.stream()
                     .max(Lodger.BY_AGE)
                     .filter(youngest -> Lodger.BY_AGE.compare(lodger, youngest) < 0)
-                    .ifPresent(Lodger::cancel);
+                    .ifPresent(Lodger::evict);
         }
     }
 
