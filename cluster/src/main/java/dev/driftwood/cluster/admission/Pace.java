@@ -6,18 +6,19 @@ import java.time.Duration;
  * A token bucket that fills more slowly the more a node lags. Not thread-safe.
  *
  * <p>The rate is a fixed, steep curve of the lag, so it settles wherever it meets what the cluster can do, with nothing
- * to learn or to unlearn. A node that is cold or starved, and ten times slower, settles at about twice the lag.
+ * to learn or to unlearn. A node that is cold, and ten times slower, settles at about twice the lag. The curve's
+ * tail is flatter, since a starved node lags even with no queue: a few requests pass in each lag, which builds none.
  *
  * <pre>
- *   lag, ms                         10      20    30    45   60   100 and more
- *   fares a second for each core    10,800  1,350  400  119   50   10
+ *   lag, ms                             10     20   30   45   100   400
+ *   fares a second for each core    10,800  1,350  400  178    80    20
  * </pre>
  */
 final class Pace {
     private static final double USUAL_LAG_NANOS = Duration.ofMillis(30).toNanos();
     private static final double USUAL_RATE = 400;
     private static final int STEEPNESS = 3;
-    private static final double LEAST_RATE = 10;
+    private static final double LEAST_IN_EACH_LAG = 8;
     private static final double MOST_RATE = 50_000;
     private static final double BURST = 64;
 
@@ -34,7 +35,8 @@ final class Pace {
 
     void fill(Duration lag, long now) {
         double curve = USUAL_RATE * Math.pow(USUAL_LAG_NANOS / (double) lag.toNanos(), STEEPNESS);
-        perSecond = cores * Math.clamp(curve, LEAST_RATE, MOST_RATE);
+        double tail = LEAST_IN_EACH_LAG * 1e9 / (double) lag.toNanos();
+        perSecond = cores * Math.min(MOST_RATE, Math.max(curve, tail));
         credit = Math.min(burst(), credit + perSecond * (double) (now - filledAt) / 1e9);
         filledAt = now;
     }
