@@ -12,7 +12,6 @@ import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.Send;
-import dev.driftwood.invocation.host.Admission;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
@@ -104,17 +103,16 @@ public final class Invocations {
     }
 
     private InvocationReply send(Request request, Duration wait) throws HomeUnreachable {
-        Optional<Admission.Ticket> admission = host.admit(request);
-        if (admission.isEmpty()) {
+        if (!host.admit(request)) {
             return overloaded();
         }
         var send = new Send(homes, homeOf(request.getId()), request);
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
-                startThenAccept(send, admission.get());
+                startThenAccept(send);
             } else {
-                acceptThenStart(send, admission.get());
+                send.acceptFirst().ifPresent(granted -> host.start(send.home(), granted));
             }
             Verdict verdict = send.verdict();
             var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
@@ -132,20 +130,12 @@ public final class Invocations {
         }
     }
 
-    private void acceptThenStart(Send send, Admission.Ticket admission) throws HomeUnreachable {
-        try (admission) {
-            send.acceptFirst().ifPresent(granted -> host.start(send.home(), granted));
-        }
-    }
-
-    private void startThenAccept(Send send, Admission.Ticket admission) throws HomeUnreachable {
-        try (admission) {
-            host.startEarly(send.request());
-        }
+    private void startThenAccept(Send send) throws HomeUnreachable {
+        host.startEarly(send.request());
         if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(8))))) {
             return;
         }
-        if (host.hasRoom()) {
+        if (host.admitRetry()) {
             send.acceptForAnotherAttempt().ifPresent(granted -> host.start(send.home(), granted));
         } else {
             var _ = send.acceptFirst();
@@ -169,7 +159,9 @@ public final class Invocations {
 
     private Entry askHome(ShardId home, Entry known) {
         try {
-            return homes.find(home, known.getRequest().getId()).orElse(known);
+            return host.admitQuestion()
+                    ? homes.find(home, known.getRequest().getId()).orElse(known)
+                    : known;
         } catch (HomeUnreachable _) {
             return known;
         }

@@ -13,6 +13,9 @@ public record Flow(String name, double fare, boolean isPatient) {
     /** They pay half, since they collect work that is done already. */
     public static final Flow OUTCOMES = new Flow("outcomes", 0.5, true);
 
+    /** Questions that a node asks for clients who wait there. It is usually told without asking. */
+    public static final Flow WAITERS = new Flow("waiters", 1, true);
+
     private static final double INVOCATION_FARE = 4;
 
     /** Invocations that this node has refused before. In a line of their own, they cannot crowd out new ones. */

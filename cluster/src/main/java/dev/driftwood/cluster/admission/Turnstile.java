@@ -43,6 +43,10 @@ public final class Turnstile {
         return lines.tryJump(flow);
     }
 
+    public Duration lag() {
+        return lag.get();
+    }
+
     private synchronized CompletableFuture<Boolean> join(Flow flow) {
         advance();
         CompletableFuture<Boolean> verdict = lines.join(flow);

@@ -79,7 +79,7 @@ public final class Homes {
     }
 
     /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
-public     Verdict retry(InvocationNumber number, int attempt, int excused) throws HomeUnreachable {
+    public Verdict retry(InvocationNumber number, int attempt, int excused) throws HomeUnreachable {
         var retry = Command.Retry.newBuilder()
                 .setSequence(number.sequence())
                 .setAttempt(attempt)

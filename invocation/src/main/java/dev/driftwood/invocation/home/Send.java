@@ -76,7 +76,7 @@ public final class Send {
         try {
             return accepted.isEmpty()
                     ? accepted
-                    : Optional.of(homes.retry(numberIn(accepted.get()), 2)).filter(Send::isRunnable);
+                    : Optional.of(homes.retry(numberIn(accepted.get()), 2, 0)).filter(Send::isRunnable);
         } catch (HomeUnreachable _) {
             return Optional.empty();
         }

@@ -8,9 +8,7 @@ import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -32,8 +30,8 @@ public final class Admission {
     /** With this much computing ahead of it, a node takes nothing more from anyone. */
     private static final Duration FULL_QUEUE = Duration.ofSeconds(5);
 
-    /** Once it is accepted, an invocation takes about as long again to reach a queue where it can be seen. */
-    private static final int UNSEEN_FOR_EACH_ACCEPTING = 2;
+    /** About how long an admitted function takes to reach a queue where it can be seen. */
+    private static final double UNSEEN_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final int REFUSALS_REMEMBERED = 1 << 14;
 
@@ -44,23 +42,19 @@ public final class Admission {
         int count();
     }
 
-    public interface Ticket extends AutoCloseable {
-        @Override
-        void close();
-    }
-
     private final Cores cores;
     private final Turnstile turnstile;
     private final Demand demand;
     private final Habits habits;
     private final BooleanSupplier hasMemory;
     private final LongSupplier nanoTime;
-    private final AtomicLong acceptingNanos = new AtomicLong();
 
     /** Hashes of ids. A collision only puts an invocation in the wrong line. */
     private final AtomicIntegerArray turnedAway = new AtomicIntegerArray(REFUSALS_REMEMBERED);
 
     private volatile boolean leaving;
+    private double unseenCpuNanos;
+    private long unseenAt;
     private long longSince;
     private long lastLongAt;
     private long sheddingUntil;
@@ -78,7 +72,7 @@ public final class Admission {
         this.habits = habits;
         this.hasMemory = hasMemory;
         this.nanoTime = nanoTime;
-        longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
+        unseenAt = longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
     }
 
     /** From now on there is no room. Attempts that are here carry on. */
@@ -96,27 +90,28 @@ public final class Admission {
         return hasRoom() && turnstile.tryJump(Flow.RESENDS);
     }
 
+    /** Whether a waiting client's node may ask home for the outcome. This may wait at the turnstile. */
+    boolean admitQuestion() {
+        return turnstile.pass(Flow.WAITERS);
+    }
+
+    Duration lag() {
+        return turnstile.lag();
+    }
+
     /**
-     * This may wait at the turnstile. Close the ticket once the function has started, or will not. Until then it keeps a
-     * burst from all slipping in.
+     * This may wait at the turnstile.
      *
      * @param follows whether it will take over another's work, and so needs only short turns
      */
-    Optional<Ticket> admit(Request request, boolean follows) {
+    boolean admit(Request request, boolean follows) {
         String code = request.getCode().getHash();
         Demand.Standing flow = demand.standingOf(code, request.getArguments());
-        long cpuNanos = follows ? 0 : flow.legCpu().toNanos();
+        if (!hasRoom()) {
+            return false;
+        }
         boolean hasWorkers = follows ? admits(cores.waitFor(true), 1) : hasWorkersFor(flow, habits.startsShort(code));
-        if (!hasWorkers || !hasRoom()) {
-            return Optional.empty();
-        }
-        acceptingNanos.addAndGet(cpuNanos);
-        Ticket ticket = () -> acceptingNanos.addAndGet(-cpuNanos);
-        if (passes(request.getId(), flow.name())) {
-            return Optional.of(ticket);
-        }
-        ticket.close();
-        return Optional.empty();
+        return hasWorkers && passes(request.getId(), flow.name());
     }
 
     private boolean passes(String id, String flow) {
@@ -130,8 +125,17 @@ public final class Admission {
 
     private boolean hasWorkersFor(Demand.Standing flow, boolean startsShort) {
         Duration seen = Collections.max(List.of(flow.queueing(), cores.waitFor(startsShort)));
-        Duration unseen = Duration.ofNanos(acceptingNanos.get() * UNSEEN_FOR_EACH_ACCEPTING / cores.count());
-        return seen.plus(unseen).compareTo(FULL_QUEUE) < 0 && admits(seen, flow.weight());
+        return admits(seen, flow.weight()) && fitsUnseen(flow.legCpu(), FULL_QUEUE.minus(seen));
+    }
+
+    /** Keeps a burst from all slipping in before any of it shows in a queue. */
+    private synchronized boolean fitsUnseen(Duration cpu, Duration room) {
+        long now = nanoTime.getAsLong();
+        unseenCpuNanos *= Math.exp((double) (unseenAt - now) / UNSEEN_NANOS);
+        unseenAt = now;
+        boolean fits = unseenCpuNanos / cores.count() < (double) room.toNanos();
+        unseenCpuNanos += fits ? (double) cpu.toNanos() : 0;
+        return fits;
     }
 
     private synchronized boolean admits(Duration queue, double weight) {

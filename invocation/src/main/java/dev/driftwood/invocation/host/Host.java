@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -67,8 +68,16 @@ public final class Host implements Recovery.Runner {
         this.announce = announce;
     }
 
-    public Optional<Admission.Ticket> admit(Request request) {
+    public boolean admit(Request request) {
         return admission.admit(request, reuse.covers(request));
+    }
+
+    public boolean admitQuestion() {
+        return admission.admitQuestion();
+    }
+
+    public Duration lag() {
+        return admission.lag();
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class Reports {
 
     void remove(Visit visit) {
         visits.remove(visit);
-        if (visit.lodger().wasEvicted()) {
+        if (visit.lodger().wasEvicted() && visit.attempt().isAccepted()) {
             evicted.add(visit.attempt().number());
         }
     }

@@ -10,7 +10,6 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,8 +33,7 @@ class AdmissionTest {
     @Test
     void aBurstCannotAllSlipInBeforeItsQueueIsSeen() {
         quoted("photos/" + objects++, 0);
-        long admitted =
-                IntStream.range(0, 1000).filter(_ -> admit("{}").isPresent()).count();
+        long admitted = IntStream.range(0, 1000).filter(_ -> admit("{}")).count();
         assertThat(admitted).isBetween(10L, 100L);
     }
 
@@ -64,7 +62,7 @@ class AdmissionTest {
         assertThat(admits("photos/any")).isTrue();
     }
 
-    private Optional<Admission.Ticket> admit(String arguments) {
+    private boolean admit(String arguments) {
         var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("thumbnail"));
         return admission.admit(request.setArguments(arguments).build(), false);
     }
@@ -83,9 +81,7 @@ class AdmissionTest {
     }
 
     private boolean admits(String key) {
-        var ticket = admit("{\"source\": \"" + key + "\"}");
-        ticket.ifPresent(Admission.Ticket::close);
-        return ticket.isPresent();
+        return admit("{\"source\": \"" + key + "\"}");
     }
 
     private static final class IdleCores implements Admission.Cores {
