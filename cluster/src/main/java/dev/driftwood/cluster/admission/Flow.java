@@ -10,8 +10,8 @@ public record Flow(String name, double fare, boolean isPatient) {
     public static final Flow OBJECT_READS = new Flow("object reads", 1, true);
     public static final Flow OBJECT_WRITES = new Flow("object writes", 2, true);
 
-    /** They pay half, since they collect work that is done already. */
-    public static final Flow OUTCOMES = new Flow("outcomes", 0.5, true);
+    /** They pay far less than they cost, so that they go first: an answer is owed for what has been accepted. */
+    public static final Flow OUTCOMES = new Flow("outcomes", 0.125, true);
 
     /** Questions that a node asks for clients who wait there. It is usually told without asking. */
     public static final Flow WAITERS = new Flow("waiters", 1, true);
