@@ -76,7 +76,7 @@ final class CallingConnection extends Connection {
         this.node = node;
         this.peer = peer;
         this.ticker = ticker;
-this.lag = lag;
+        this.lag = lag;
     }
 
     boolean isOpen() {

@@ -166,7 +166,11 @@ final class Sockets implements AutoCloseable {
                 var _ = channel.close();
             } else {
                 var connection = new CallingConnection(
-                        channel, other.node(), peer, tickers.computeIfAbsent(channel.eventLoop(), Ticker::new), services.lag());
+                        channel,
+                        other.node(),
+                        peer,
+                        tickers.computeIfAbsent(channel.eventLoop(), Ticker::new),
+                        services.lag());
                 channel.pipeline().addLast(connection);
                 peer.heard();
                 result.complete(connection);
