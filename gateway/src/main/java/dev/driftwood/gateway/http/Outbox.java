@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.http;
 
+import dev.driftwood.cluster.Alarms;
+import dev.driftwood.cluster.Deadline;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -11,6 +13,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes to a connection as if it were a blocking socket. Nothing queues up behind a slow client. */
 final class Outbox {
@@ -45,13 +48,24 @@ final class Outbox {
 
     /** Waits until the socket has taken everything. */
     void drain() throws IOException {
-        if (!sent.awaitUninterruptibly(stall.toMillis())) {
+        if (!sent.isDone() && !isSentInTime()) {
             channel.close().awaitUninterruptibly();
             sent.awaitUninterruptibly();
             throw new SocketTimeoutException("the client read too little for " + stall.toSeconds() + " s");
         }
         if (!sent.isSuccess()) {
             throw new IOException("the client is gone", sent.cause());
+        }
+    }
+
+    private boolean isSentInTime() {
+        var done = new CompletableFuture<Boolean>();
+        sent.addListener(_ -> done.complete(true));
+        try {
+            return Alarms.await(done, Deadline.after(stall)) || sent.isDone();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 

@@ -4,7 +4,6 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -31,7 +30,6 @@ public final class CheckedFile implements AutoCloseable {
     private static final int MAX_IDLE_SCRATCH_BUFFERS = 16;
     private static final BlockingQueue<ByteBuffer> SCRATCH = new ArrayBlockingQueue<>(MAX_IDLE_SCRATCH_BUFFERS);
 
-    private static final int CHECKED_AHEAD_BYTES = 4 * STEP_BYTES;
     private static final int MAX_READS_AT_THE_DISK = 16;
     private static final Executor DISK_THREADS = Executors.newFixedThreadPool(
             MAX_READS_AT_THE_DISK, Thread.ofPlatform().name("disk-", 0).daemon().factory());
@@ -53,7 +51,6 @@ public final class CheckedFile implements AutoCloseable {
     public void read(long offset, ByteBuffer into) throws IOException {
         int length = into.remaining();
         Objects.checkFromIndexSize(offset, length, file.getSize());
-        awaitDisk(offset, length);
         for (int done = 0; done < length; ) {
             done += readStep(offset + done, into.slice(into.position() + done, Math.min(length - done, STEP_BYTES)));
         }
@@ -68,9 +65,6 @@ public final class CheckedFile implements AutoCloseable {
         ByteBuffer scratch = borrowScratch();
         try {
             for (long at = first; at < end; at += STEP_BYTES) {
-                if ((at - first) % CHECKED_AHEAD_BYTES == 0) {
-                    awaitDisk(at, (int) Math.min(CHECKED_AHEAD_BYTES, end - at));
-                }
                 readBlocks(at, scratch.slice(0, (int) Math.min(STEP_BYTES, end - at)));
             }
         } finally {
@@ -82,49 +76,20 @@ public final class CheckedFile implements AutoCloseable {
     public void verifyFooter() throws IOException {
         long length = FileFormat.lengthOnDisk(file.getSize());
         ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
-        awaitDisk(length - Long.BYTES, Long.BYTES);
         fill(footer, length - Long.BYTES);
         if (footer.getLong(0) != FileFormat.FOOTER || channel.size() != length) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
         }
     }
 
-    /** Whether the range can be read without the disk. The mapping is only asked about, and never touched. */
+    /** Whether the range can be read without the disk. */
     public boolean isInPageCache(long offset, int length) throws IOException {
-        try (Arena arena = Arena.ofConfined()) {
-            return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena)
-                    .isLoaded();
-        }
+        return PageCache.holds(channel, offset, length);
     }
 
     /** For sending ranges that {@link #verify} has just passed. */
     public FileChannel channel() {
         return channel;
-    }
-
-    /**
-     * A virtual thread that waits for a disk keeps its carrier, and a small node has one or two, so a slow disk would
-     * stop consensus too. What is not in the page cache is therefore brought there by a platform thread.
-     */
-    private void awaitDisk(long offset, int length) throws IOException {
-        long first = offset - offset % BLOCK_BYTES;
-        long end = Math.min(channel.size(), FileFormat.blocks(offset + length) * BLOCK_BYTES);
-        if (Thread.currentThread().isVirtual() && first < end && !isInPageCache(first, (int) (end - first))) {
-            CompletableFuture.runAsync(() -> pageIn(first, end), DISK_THREADS).join();
-        }
-    }
-
-    private void pageIn(long first, long end) {
-        ByteBuffer scratch = borrowScratch();
-        try {
-            for (long at = first; at < end; at += STEP_BYTES) {
-                fill(scratch.slice(0, (int) Math.min(STEP_BYTES, end - at)), at);
-            }
-        } catch (IOException _) {
-            // The read that follows meets the same failure, and reports it.
-        } finally {
-            SCRATCH.offer(scratch);
-        }
     }
 
     /** Reads whole blocks straight into place if it can, else a part of one block. Returns how many bytes it read. */
@@ -166,14 +131,55 @@ public final class CheckedFile implements AutoCloseable {
         if (first != firstLoadedSum) {
             firstLoadedSum = -1;
             int count = (int) Math.min(SUMS_PER_LOAD, FileFormat.blocks(file.getSize()) - first);
-            awaitDisk(file.getSize() + first * Integer.BYTES, count * Integer.BYTES);
             fill(sums.clear().limit(count * Integer.BYTES), file.getSize() + first * Integer.BYTES);
             firstLoadedSum = first;
         }
         return sums.getInt((int) (block - first) * Integer.BYTES);
     }
 
+    /**
+     * Fills a buffer from its start. A virtual thread that waits for a disk keeps its carrier, and a small node has one or
+     * two, so a slow disk would stop consensus too. What is not in the page cache is therefore read by a platform thread.
+     */
     private void fill(ByteBuffer buffer, long position) throws IOException {
+        if (!Thread.currentThread().isVirtual()) {
+            fillRest(buffer, position);
+        } else if (buffer.isDirect()) {
+            PageCache.read(channel, position, buffer);
+            if (buffer.hasRemaining()) {
+                fillRestWithoutCarrier(buffer, position);
+            }
+        } else {
+            ByteBuffer scratch = borrowScratch();
+            try {
+                ByteBuffer direct = scratch.slice(0, buffer.remaining());
+                fill(direct, position);
+                buffer.put(direct.flip());
+            } finally {
+                SCRATCH.offer(scratch);
+            }
+        }
+    }
+
+    private void fillRestWithoutCarrier(ByteBuffer buffer, long position) throws IOException {
+        boolean isCached = position + buffer.limit() <= channel.size()
+                && isInPageCache(position + buffer.position(), buffer.remaining());
+        if (!isCached) {
+            CompletableFuture.runAsync(() -> tryToFillRest(buffer, position), DISK_THREADS)
+                    .join();
+        }
+        fillRest(buffer, position);
+    }
+
+    private void tryToFillRest(ByteBuffer buffer, long position) {
+        try {
+            fillRest(buffer, position);
+        } catch (IOException _) {
+            // The read that follows meets the same failure, and reports it.
+        }
+    }
+
+    private void fillRest(ByteBuffer buffer, long position) throws IOException {
         while (buffer.hasRemaining()) {
             if (channel.read(buffer, position + buffer.position()) < 0) {
                 throw new DamagedFileException(path, "it is too short");
