@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * that it has the same list of seeds and has never had a map. A seed that lost its disk therefore waits while any other
  * seed is out of reach, and joins as soon as one answers. A majority of the seeds would not do, since empty disks do not
  * remember their votes. For the same reason one seed alone founds nothing, unless told that it is the whole cluster.
+ * If every seed is emptied at once and no member calls, only their settings can still know better.
  */
 final class Discovery {
     private static final Logger log = LoggerFactory.getLogger(Discovery.class);
@@ -149,6 +150,9 @@ final class Discovery {
                 candidates.values().stream().map(Candidate::member).toList();
         int storage = (int) founders.stream().filter(Member::takesReplicas).count();
         int needed = settings.foundingNodes().orElse(Planner.REPLICAS);
+        if (needed == 0) {
+            return Optional.of("no cluster was found, and cluster.founding_nodes=0 forbids founding another");
+        }
         if (seeds.size() == 1 && needed > 1) {
             return Optional.of(
                     "one seed cannot found a cluster safely. List at least two, or set cluster.founding_nodes to 1 for a cluster of one");
@@ -163,7 +167,9 @@ final class Discovery {
         int shards = settings.shards().orElse(storage * FirstMap.SHARDS_PER_NODE);
         ClusterMap first = FirstMap.of(new SecureRandom().nextLong(), founders, shards);
         maps.offer(first);
-        log.info("Founded a cluster: {}", first);
+        log.info(
+                "Founded a cluster: {}. Now set cluster.founding_nodes=0 on the seeds, so that none founds another",
+                first);
         return Optional.empty();
     }
 

@@ -69,6 +69,24 @@ class DiscoveryTest {
     }
 
     @Test
+    void seedsThatAreAllEmptiedWaitForAMemberIfTheyMayNotFound() throws IOException {
+        List<Node> old = new ArrayList<>(found());
+        old.add(start(4, 3, 1, 2, 3));
+        awaitMaps(old);
+        old.forEach(Node::close);
+        List<Node> empty = List.of(start(1, 0, 1, 2, 3), start(2, 0, 1, 2, 3), start(3, 0, 1, 2, 3));
+
+        searchTwice(empty);
+        assertThat(empty).noneMatch(node -> node.map().isFounded());
+
+        start(old.getLast().disk, 4, 0, 1, 2, 3);
+        awaitMaps(empty);
+        assertThat(empty)
+                .extracting(node -> node.map().cluster())
+                .containsOnly(old.getFirst().map().cluster());
+    }
+
+    @Test
     void seedsThatDisagreeAboutTheSeedsFoundNothing() throws IOException {
         List<Node> nodes = List.of(start(1, 2, 1, 2), start(2, 2, 2, 3), start(3, 2, 1, 3));
 

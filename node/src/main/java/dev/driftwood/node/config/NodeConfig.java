@@ -71,7 +71,7 @@ public record NodeConfig(
                 file.valueOr("storage", Setting.ROLE, Values.oneOf(Role.class)),
                 file.valueOr(name, Setting.RACK, NodeId::checkName),
                 file.required(Setting.SEEDS, Values.listOf(Values::reachable)),
-                file.optional(Setting.FOUNDING_NODES, Values::count),
+                file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : Values.count(text)),
                 file.optional(Setting.SHARDS, Values::count),
                 file.valueOr("10m", Setting.LOST_AFTER, Values::duration));
     }
