@@ -1,12 +1,11 @@
 package dev.driftwood.cluster.transport;
 
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** One question put to several nodes at once, so that a slow one holds up nobody who can do without it. */
@@ -16,10 +15,10 @@ public final class Poll<K, A> {
         A putTo(K node) throws CallFailed;
     }
 
-    private final ReentrantLock lock = new ReentrantLock();
-    private final Condition changed = lock.newCondition();
     private final Map<K, A> answers = new HashMap<>();
     private int outstanding;
+    private Predicate<Map<K, A>> enough = _ -> false;
+    private CompletableFuture<Void> satisfied = new CompletableFuture<>();
 
     private Poll(int outstanding) {
         this.outstanding = outstanding;
@@ -31,19 +30,15 @@ public final class Poll<K, A> {
         return poll;
     }
 
-    /** The answers so far, once they are {@code enough}, or no more can come, or the deadline has passed. */
+    /** The answers so far, once they are {@code enough}, or no more can come, or the deadline has passed. For one thread. */
     public Map<K, A> await(Predicate<Map<K, A>> enough, Deadline deadline) {
-        lock.lock();
         try {
-            while (outstanding > 0 && !enough.test(answers) && !deadline.hasPassed()) {
-                var _ = changed.await(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
-            }
-            return Map.copyOf(answers);
+            Alarms.await(expect(enough), deadline);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+        synchronized (this) {
             return Map.copyOf(answers);
-        } finally {
-            lock.unlock();
         }
     }
 
@@ -58,14 +53,22 @@ public final class Poll<K, A> {
         }
     }
 
-    private void finish(Map<K, A> answer) {
-        lock.lock();
-        try {
-            answers.putAll(answer);
-            outstanding--;
-            changed.signalAll();
-        } finally {
-            lock.unlock();
+    private synchronized CompletableFuture<Void> expect(Predicate<Map<K, A>> condition) {
+        enough = condition;
+        satisfied = new CompletableFuture<>();
+        check();
+        return satisfied;
+    }
+
+    private synchronized void finish(Map<K, A> answer) {
+        answers.putAll(answer);
+        outstanding--;
+        check();
+    }
+
+    private void check() {
+        if (!satisfied.isDone() && (outstanding == 0 || enough.test(answers))) {
+            satisfied.complete(null);
         }
     }
 }

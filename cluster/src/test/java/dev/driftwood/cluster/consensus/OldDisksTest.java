@@ -45,6 +45,25 @@ class OldDisksTest {
     }
 
     @Test
+    void aRunningNodeThatHasLostItsWitnessesGoesOnAtAnOperatorsWord() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            cluster.settle();
+            List<Node> survivors = List.of(cluster.node(0), cluster.node(1));
+            cluster.runUntil(() -> survivors.stream().allMatch(cluster.node(3)::hasWitnessed));
+            cluster.node(2).stop();
+            cluster.node(3).stop();
+            cluster.runUntil(
+                    () -> survivors.stream().noneMatch(node -> node.groups().isReady()));
+
+            for (Node node : survivors) {
+                Files.createFile(node.folder.resolve("members/" + node.id() + "/trust-this-disk"));
+            }
+
+            assertThat(survivors.getFirst().append("saved")).isOne();
+        }
+    }
+
+    @Test
     void anOldLogBesideANewLedgerIsCaughtEvenAtOnceAfterTheWrite() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

@@ -41,7 +41,9 @@ final class ReadBarrier {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofMillis(250);
 
     private static final int MOST_ENTRIES_BEHIND = 64;
-    private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(100);
+
+    /** A shorter deadline would cost every call a timer of its own. */
+    private static final Duration PATIENCE_WITH_ONE_VOTER = Duration.ofMillis(550);
 
     private final Host host;
     private final GroupId group;

@@ -4,6 +4,7 @@ import dev.driftwood.cluster.consensus.wire.Witness;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,7 +39,8 @@ final class Recruiting {
         answeredAt.put(witness, nanoClock.getAsLong());
     }
 
-    /** Every node that could be a witness, best first: one from each other rack, then a second, and so on. */
+    /** Every node that could be a witness, best first: one from each other rack, then a second, and so on. Compute nodes come last,
+     * since they may all be switched off at once. */
     List<Witness> candidates(ClusterMap map) {
         var takenFromRack = new HashMap<String, Integer>();
         map.member(self).ifPresent(own -> takenFromRack.put(own.rack(), 1));
@@ -46,11 +48,12 @@ final class Recruiting {
         var ranked = new ArrayList<Ranked>();
         map.members().stream()
                 .filter(member -> !member.lost() && !member.name().equals(self.name()))
-                .sorted(Comparator.comparingLong(this::affinity))
+                .sorted(Comparator.comparing(Recruiting::isCompute).thenComparingLong(this::affinity))
                 .forEachOrdered(
                         member -> ranked.add(new Ranked(member, takenFromRack.merge(member.rack(), 1, Integer::sum))));
         return ranked.stream()
-                .sorted(Comparator.comparingInt(Ranked::round))
+                .sorted(Comparator.comparing((Ranked each) -> isCompute(each.member))
+                        .thenComparingInt(Ranked::round))
                 .map(each -> Panel.witness(each.member))
                 .toList();
     }
@@ -87,9 +90,23 @@ final class Recruiting {
             }
         }
         answeredAt.keySet().removeIf(each -> !panel.contains(each) && !understudies.contains(each));
-        List<Witness> chosen = next.subList(0, Math.min(next.size(), Panel.FULL_SIZE));
+        List<Witness> chosen = withoutNeedlessThird(next.subList(0, Math.min(next.size(), Panel.FULL_SIZE)), map);
         boolean unchanged = chosen.size() == panel.size() && panel.containsAll(chosen);
         return unchanged || (chosen.isEmpty() && !candidates(map).isEmpty()) ? panel : List.copyOf(chosen);
+    }
+
+    /** A third witness makes it take two to tell. A compute node's loss would then leave no storage node to spare. */
+    private static List<Witness> withoutNeedlessThird(List<Witness> panel, ClusterMap map) {
+        List<Witness> storage = panel.stream()
+                .filter(witness -> map.member(NodeId.parse(witness.getNode()))
+                        .filter(Recruiting::isCompute)
+                        .isEmpty())
+                .toList();
+        return panel.size() == 3 && storage.size() == 2 ? storage : panel;
+    }
+
+    private static boolean isCompute(Member member) {
+        return member.role() == Role.COMPUTE;
     }
 
     private List<Witness> sound(List<Witness> panel, ClusterMap map) {

@@ -81,6 +81,14 @@ final class Testifying {
         return !next.getWitnessesList().equals(synced.getWitnessesList());
     }
 
+    /** The witnesses that did not confirm the last round. */
+    List<String> silent() {
+        return synced.getWitnessesList().stream()
+                .filter(witness -> confirmed.getOrDefault(witness, 0L) < counter())
+                .map(Witness::getNode)
+                .toList();
+    }
+
     /** Gives up on the present witnesses, on an operator's word. */
     void startAfresh() {
         next = next.toBuilder().clearWitnesses().clearOutgoing().build();

@@ -80,6 +80,9 @@ public final class Witnesses implements AutoCloseable {
     private volatile Deadline deferringUntil = Deadline.after(Duration.ZERO);
     private volatile Map<Integer, LogPosition> peersLogs = Map.of();
 
+    /** Only the thread that asks and tells the witnesses uses this. */
+    private Deadline nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
+
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
     public Witnesses(
             Identity identity, Transport transport, MapCache maps, Liveness liveness, Supplier<List<Progress>> replicas)
@@ -174,7 +177,6 @@ public final class Witnesses implements AutoCloseable {
 
     private boolean passesInquest(List<Progress> found) throws InterruptedException {
         var inquest = new Inquest(transport, testifying.counter(), found);
-        Deadline nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
         do {
             ClusterMap map = maps.current();
             if (!map.isFounded()) {
@@ -195,18 +197,22 @@ public final class Witnesses implements AutoCloseable {
                     if (isTrustedByAnOperator()) {
                         return true;
                     }
-                    if (nextComplaint.hasPassed()) {
-                        log.warn(
-                                "Replicas here wait until witnesses confirm this disk. Not answering: {}. If they are gone for"
-                                        + " good, and this disk was not restored from a copy, create the file {}",
-                                silent,
-                                trustFile());
-                        nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
-                    }
+                    complainOf(silent);
                 }
             }
         } while (!closing.await(BUSY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
         return false;
+    }
+
+    private void complainOf(List<String> silent) {
+        if (nextComplaint.hasPassed()) {
+            log.warn(
+                    "Replicas here wait until witnesses confirm this disk. Not answering: {}. If they are gone for"
+                            + " good, and this disk was not restored from a copy, create the file {}",
+                    silent,
+                    trustFile());
+            nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
+        }
     }
 
     /** The file counts once, so that it is not in later copies of the disk. */
@@ -227,15 +233,22 @@ public final class Witnesses implements AutoCloseable {
         while (isOpen()) {
             Deadline term = Deadline.after(TERM);
             Deadline earliest = Deadline.after(BUSY_INTERVAL);
-            Deadline latest = Deadline.after(IDLE_INTERVAL);
+            Deadline latest = Deadline.atNextMultipleOf(IDLE_INTERVAL);
             news.drainPermits();
             ClusterMap map = maps.current();
             if (map.isFounded() && testifying.round(replicas.get(), map)) {
+                if (!isVouchedFor()) {
+                    // A word that was not needed must not wait for another occasion.
+                    var _ = trustFile().toFile().delete();
+                }
                 vouchedUntil = term;
+                nextComplaint = Deadline.after(COMPLAINT_INTERVAL);
                 if (testifying.isChangingPanel()) {
                     continue;
                 }
                 var _ = isOpen() && news.tryAcquire(latest.remainingNanos(), TimeUnit.NANOSECONDS);
+            } else if (map.isFounded() && !isVouchedFor() && !isTrustedByAnOperator()) {
+                complainOf(testifying.silent());
             }
             var _ = closing.await(earliest.remainingNanos(), TimeUnit.NANOSECONDS);
         }

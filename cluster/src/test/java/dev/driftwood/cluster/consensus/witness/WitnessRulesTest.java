@@ -81,6 +81,33 @@ class WitnessRulesTest {
     }
 
     @Test
+    void losingEveryComputeNodeAndAStorageNodeStopsNobody() {
+        for (int storage : List.of(3, 6)) {
+            int compute = storage == 3 ? 1 : 30;
+            List<Member> members = IntStream.range(0, storage + compute)
+                    .mapToObj(WitnessRulesTest::member)
+                    .map(each -> new Member(
+                            each.id(),
+                            each.address().port() < storage ? Role.STORAGE : Role.COMPUTE,
+                            each.rack(),
+                            each.address()))
+                    .toList();
+            var map = new ClusterMap(1, 1, members, ClusterMap.NONE.shards(), List.of());
+            List<Witness> understudies = recruiting.understudies(List.of(), map, _ -> false);
+            understudies.forEach(recruiting::answered);
+
+            var panel = new Panel(recruiting.next(List.of(), understudies, map), 1);
+
+            assertThat(panel.wasTold(
+                            members.subList(2, storage).stream()
+                                    .map(Panel::witness)
+                                    .toList(),
+                            map))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aLogMayBeCutByALaterLeaderButNothingElseMayBeForgotten() {
         Progress promised = Progress.newBuilder()
                 .setTerm(4)
