@@ -80,7 +80,9 @@ public final class Rig {
 
             plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
             long cacheKib = rig.cacheBytes() / 1024;
-            lab.nodes().forEach(node -> node.setSetting("store.cache", cacheKib == 0 ? "0" : cacheKib + "k"));
+            if (!spec.settings().containsKey("store.cache")) {
+                lab.nodes().forEach(node -> node.setSetting("store.cache", cacheKib == 0 ? "0" : cacheKib + "k"));
+            }
             lab.start();
             rig.stock();
             return benchmark.apply(rig);

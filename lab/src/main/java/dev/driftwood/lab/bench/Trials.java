@@ -66,15 +66,21 @@ public final class Trials {
      * client a core, to leave the compiler room.
      */
     public void warmUp(Traffic traffic) {
+        warmUp(traffic, cores);
+    }
+
+    /** Short calls spend most of their time waiting, so it takes more clients to exercise their code. */
+    public void warmUp(Traffic traffic, int clients) {
         plan.progress()
                 .accept("warming up until steady, for at most "
                         + plan.timing().warmUp().toSeconds() + " s");
         Deadline end = Deadline.after(plan.timing().warmUp());
         var work = new ArrayList<Double>();
+
         steady = false;
         while (!steady && !end.hasPassed()) {
             Duration round = end.atMost(WARM_UP_ROUND).remaining();
-            work.addFirst(settle("warm-up", traffic, round).nativeCores());
+            work.addFirst(settle("warm-up", traffic, clients, round).nativeCores());
             steady = work.size() >= 2 * ROUNDS_COMPARED
                     && sumOfRounds(work, 0) <= STILL_WARMING * sumOfRounds(work, ROUNDS_COMPARED);
         }
@@ -82,8 +88,12 @@ public final class Trials {
 
     /** Load that gives no figure: one client a core, with calls that no measured run will draw. */
     public Run settle(String phase, Traffic traffic, Duration length) {
+        return settle(phase, traffic, cores, length);
+    }
+
+    private Run settle(String phase, Traffic traffic, int clients, Duration length) {
         return check(
-                phase, send(traffic, freshSeed.incrementAndGet(), null, length, it -> it.closedLoop(cores, length)));
+                phase, send(traffic, freshSeed.incrementAndGet(), null, length, it -> it.closedLoop(clients, length)));
     }
 
     /** Throughput with every core, or else every link, busy. */

@@ -65,6 +65,12 @@ final class ViralPhoto {
         new Stocking(rig.nodes()).store(Map.of(NAME, rig.corpus().folder().resolve(edition.name())));
     }
 
+    /** Identical calls on a new version of the first photo. */
+    Traffic fromCold() {
+        publish(first);
+        return identicalCalls(first);
+    }
+
     /** The same call over and over, which may see any of these editions. */
     Traffic identicalCalls(Edition... allowed) {
         Request request = thumbnailOf(NAME).to(Rig.newOutput(), LIVE_STATE_KIB);

@@ -10,17 +10,16 @@ import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.Trials;
+import dev.driftwood.lab.bench.Trials.Unchecked;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ReachReport;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
-import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Send;
-import dev.driftwood.lab.media.Corpus;
+import dev.driftwood.lab.media.CorpusSpec;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.MediaObject;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,20 +29,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One object that far more calls want than its three holders can run. See docs/benchmarks.md. */
 public final class ViralScenario {
-    private static final String BIG_OBJECT = Corpus.BUCKET + "/viral.bin";
-    private static final int BIG_OBJECT_BYTES = 60 << 20;
-    private static final int RANGE_BYTES = 1 << 20;
+
     private static final int LIVE_STATE_KIB = 16;
     private static final int CROPS = 128;
     private static final double CROPS_OFFERED_OVER_SPREAD = 1.5;
     private static final double ORDINARY_LOAD = 0.3;
+
+    /** A closed loop with as many clients as arrive in this time fills the cluster's batches, and is still on time. */
+    private static final double SECONDS_IN_FLIGHT = 0.25;
+
+    /** A surge that is missed is run again at this share of what the cluster did manage. */
+    private static final double SECOND_TRY = 0.85;
+
+    private static final int PERCENT_ON_TIME = 99;
+    private static final int MOST_MILLIS_SENT_LATE = 100;
     private static final int SECONDS_TO_SHARE = 3;
     private static final int SECONDS_TO_SPREAD = 10;
 
@@ -79,19 +84,25 @@ public final class ViralScenario {
 
     /** Reuse is on for the whole cluster. Rows that must do without have arguments that never repeat. */
     public static ReachReport run(Plan plan, ClusterSpec spec, Choice choice) {
-        return Rig.onLab(plan, spec.withSetting("reuse", "on"), rig -> new ViralScenario(rig, choice).runRows());
+        ClusterSpec lab = spec.withSetting("reuse", "on").withSetting("store.cache", cacheKib(plan) + "k");
+        return Rig.onLab(plan, lab, rig -> new ViralScenario(rig, choice).runRows());
+    }
+
+    /** The plan's share of an average corpus of full size, so that no seed decides whether the big object fits. */
+    private static long cacheKib(Plan plan) {
+        CorpusSpec corpus = plan.corpus();
+        double meanBytes = (double) corpus.medianBytes() * Math.exp(corpus.sigma() * corpus.sigma() / 2);
+        return Math.round(plan.cacheShare() * CorpusSpec.REFERENCE_OBJECTS * meanBytes / 1024);
     }
 
     private ReachReport runRows() {
-        rig.warmUp(rig.traffic());
-        if (choice.rows().contains(Row.BESIDE)) {
-            ordinaryRate = ORDINARY_LOAD * choice.capacity().orElseGet(rig::capacity);
-        }
         var photo = new ViralPhoto(rig);
+        var noise = new ViralNoise(rig);
+        warmUp(photo, noise);
         for (Row row : choice.rows()) {
             switch (row) {
                 case IDENTICAL -> identical(photo);
-                case RANGES -> ranges();
+                case RANGES -> ranges(noise);
                 case CROPS -> crops();
                 case OVERWRITE -> overwrite(photo);
                 case BESIDE -> {}
@@ -102,30 +113,31 @@ public final class ViralScenario {
         return report.add(rig).build();
     }
 
-    private void identical(ViralPhoto photo) {
-        Supplier<Traffic> fromCold = () -> {
-            photo.publish(photo.first());
-            return photo.identicalCalls(photo.first());
-        };
-        var timeline = new Timeline(surge("identical", fromCold, choice.rate()));
-        report.add(
-                Finding.atLeast("identical", "% on time after 3 s", timeline.percentOnTimeFrom(SECONDS_TO_SHARE), 99));
+    /** The objects are cold each time. The code that serves such calls should not be. */
+    private void warmUp(ViralPhoto photo, ViralNoise noise) {
+        Traffic identical = photo.fromCold();
+        Traffic ranges = noise.fromCold();
+        trials.warmUp(
+                new Traffic(
+                        rig.nodes(),
+                        random -> (random.nextBoolean() ? identical : ranges)
+                                .mix()
+                                .apply(random)),
+                viralClients());
+        if (choice.rows().contains(Row.BESIDE) || choice.rows().contains(Row.CROPS)) {
+            trials.settle("warm-up", rig.traffic(), rig.plan().timing().measure());
+        }
+        if (choice.rows().contains(Row.BESIDE)) {
+            ordinaryRate = ORDINARY_LOAD * choice.capacity().orElseGet(rig::capacity);
+        }
     }
 
-    private void ranges() {
-        Path file = rig.corpus().folder().resolve(BIG_OBJECT);
-        byte[] noise = new byte[BIG_OBJECT_BYTES];
-        new SplittableRandom(rig.plan().corpus().seed()).nextBytes(noise);
-        Folders.write(file, noise);
-        Supplier<Traffic> fromCold = () -> {
-            rig.store(List.of(BIG_OBJECT));
-            return new Traffic(
-                    rig.nodes(),
-                    random -> SampleCall.anywhereIn(BIG_OBJECT, file, RANGE_BYTES, LIVE_STATE_KIB, random));
-        };
-        Run run = unshared(surge("ranges", fromCold, choice.rate()));
-        report.add(Finding.atLeast(
-                "ranges", "% on time after 10 s", new Timeline(run).percentOnTimeFrom(SECONDS_TO_SPREAD), 99));
+    private void identical(ViralPhoto photo) {
+        var _ = flood("identical", photo::fromCold, SECONDS_TO_SHARE);
+    }
+
+    private void ranges(ViralNoise noise) {
+        Run run = unshared(flood("ranges", noise::fromCold, SECONDS_TO_SPREAD));
         long busiest =
                 callsByNode(run).values().stream().mapToLong(n -> n).max().orElse(0);
         report.add(Finding.atMost(
@@ -133,6 +145,37 @@ public final class ViralScenario {
                 "% that the busiest node ran",
                 100.0 * busiest / run.all().succeeded(),
                 25));
+    }
+
+    /** A surge at the chosen rate. If that is too much, a second says how far off it is. Returns the first. */
+    private Run flood(String row, Supplier<Traffic> fromCold, int graceSeconds) {
+        Unchecked load = trials.closedLoop(
+                fromCold.get(), viralClients(), rig.plan().timing().probe());
+        double saturated = trials.check(row + " saturated", load).correctPerSecond();
+        Run run = surge(row, fromCold, choice.rate());
+        report.add(Finding.atMost(
+                row, "ms that the load was sent late, p99", run.all().lagMs().p99(), MOST_MILLIS_SENT_LATE));
+        double managed = new Timeline(run).rate(Send::succeeded, SECONDS_TO_SPREAD, seconds);
+        if (!reportOnTime(row, run, graceSeconds)) {
+            double lower = SECOND_TRY * Math.min(choice.rate(), Math.max(saturated, managed));
+            Unchecked again = trials.openLoop(fromCold.get(), lower, Duration.ofSeconds(seconds));
+            reportOnTime(row, trials.check(row + " again", again), graceSeconds);
+        }
+        return run;
+    }
+
+    private boolean reportOnTime(String row, Run run, int graceSeconds) {
+        var finding = Finding.atLeast(
+                row,
+                "%% on time after %d s, of %.0f a second".formatted(graceSeconds, run.offeredPerSecond()),
+                new Timeline(run).percentOnTimeFrom(graceSeconds),
+                PERCENT_ON_TIME);
+        report.add(finding);
+        return finding.met();
+    }
+
+    private int viralClients() {
+        return (int) Math.ceil(SECONDS_IN_FLIGHT * choice.rate());
     }
 
     /** Photos differ in size, so the two throughputs are compared by the work that they stand for natively. */
@@ -178,7 +221,7 @@ public final class ViralScenario {
         // The run begins after this reading, so a call that is due after the overwrite by it surely was.
         long start = System.nanoTime();
         var overwrittenAfter = new AtomicLong();
-        Trials.Unchecked load =
+        Unchecked load =
                 Parallel.alongside(() -> trials.openLoop(traffic, choice.rate(), Duration.ofSeconds(seconds)), () -> {
                     Timeline.waitUntil(start, Duration.ofSeconds(SECONDS_TO_SHARE));
                     photo.publish(photo.second());
@@ -203,19 +246,13 @@ public final class ViralScenario {
     /** Runs the surge alone and, if asked, again beside ordinary traffic. Returns the run in which it was alone. */
     private Run surge(String row, Supplier<Traffic> fromCold, double rate) {
         Duration length = Duration.ofSeconds(seconds);
-        // The objects are cold each time. The code that serves such calls should not be.
-        trials.check(
-                row + " warm-up",
-                trials.closedLoop(
-                        fromCold.get(),
-                        trials.saturatingClients(),
-                        rig.plan().timing().probe()));
+
         Run alone = trials.check(row, trials.openLoop(fromCold.get(), rate, length));
         lines.add(new Timeline(alone).series(row, Send::onTime, seconds));
         if (choice.rows().contains(Row.BESIDE)) {
             Traffic ordinary = rig.traffic();
             Traffic viral = fromCold.get();
-            List<Trials.Unchecked> both = Parallel.both(
+            List<Unchecked> both = Parallel.both(
                     () -> trials.openLoop(viral, rate, length), () -> trials.openLoop(ordinary, ordinaryRate, length));
             trials.check(row + " beside ordinary traffic", both.getFirst());
             double onTime = new Timeline(trials.check("ordinary traffic", both.getLast())).percentOnTimeFrom(0);
