@@ -45,6 +45,9 @@ public interface ObjectCalls {
      */
     void readAhead(ObjectName name, long version, long offset, long length);
 
+    /** Says that a reader left this node to be near these bytes. That counts towards a copy as a read does. */
+    void noteMissed(ObjectName name, long version, long offset, int length);
+
     /** This node's allowance for cached copies. It copies a file by itself, once that is read here again. */
     long cacheBytes();
 

@@ -151,6 +151,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public void noteMissed(ObjectName name, long version, long offset, int length) {
+        readers.noteMissed(name, version, offset, length);
+    }
+
+    @Override
     public long cacheBytes() {
         return cacheBytes;
     }

@@ -47,6 +47,7 @@ public record EffectHandler(
             try (rest) {
                 while (placement.choose(effect, rest, attempt.journey()) instanceof Place.At(var node)) {
                     if (courier.ship(node, attempt, rest)) {
+                        store.missed(effect);
                         return Optional.empty();
                     }
                     attempt.journey().refusedBy(node);

@@ -91,7 +91,7 @@ public final class StoreEffects {
     }
 
     /** Looks each of the prefix's keys up afresh, and compares. */
-    public boolean wouldAnswerAlike(Prefix prefix) {
+    boolean wouldAnswerAlike(Prefix prefix) {
         List<Observation> before = prefix.getHistory().getDraft().getObservationsList();
         return IntStream.range(0, before.size())
                 .allMatch(i -> Recordings.record(lookUp(prefix.getLookUps(i)))
@@ -121,6 +121,13 @@ public final class StoreEffects {
         long expected = journey.forecast().within(read).readBytes();
         store.readAhead(name, read.version(), read.offset(), Math.min(expected, read.length() + lead));
         return true;
+    }
+
+    /** The function has gone to another node for this effect. */
+    void missed(Effect effect) {
+        if (effect instanceof Effect.Read read) {
+            store.noteMissed(ObjectName.parse(read.key()), read.version(), read.offset(), read.length());
+        }
     }
 
     Answer list(Effect.List list) {

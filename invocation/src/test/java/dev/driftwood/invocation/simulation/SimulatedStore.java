@@ -145,6 +145,9 @@ final class SimulatedStore implements ObjectCalls {
     public void readAhead(ObjectName name, long version, long offset, long length) {}
 
     @Override
+    public void noteMissed(ObjectName name, long version, long offset, int length) {}
+
+    @Override
     public long cacheBytes() {
         return 0;
     }

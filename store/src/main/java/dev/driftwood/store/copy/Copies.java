@@ -67,13 +67,23 @@ public final class Copies {
             return Optional.empty();
         }
         long now = nanoTime.getAsLong();
-        Kept known = kept.get(file);
-        Heat heat = known == null ? watched.get(file, _ -> new Heat(now)) : known.heat();
+        Heat heat = heatOf(file, now);
         boolean wentBack = heat.add(offset, length, file.getSize(), now);
-        if (known == null && wentBack && heat.readings(now) >= LEAST_READINGS) {
+        if (!kept.containsKey(file) && wentBack && heat.readings(now) >= LEAST_READINGS) {
             admit(file, heat, now);
         }
         return of(file);
+    }
+
+    /** Counts a read that went to the file instead, so that the first to be done here after all can start a copy. */
+    void noteMissed(StoredFile file, long offset, int length) {
+        long now = nanoTime.getAsLong();
+        heatOf(file, now).add(offset, length, file.getSize(), now);
+    }
+
+    private Heat heatOf(StoredFile file, long now) {
+        Kept known = kept.get(file);
+        return known == null ? watched.get(file, _ -> new Heat(now)) : known.heat();
     }
 
     synchronized void dropIdle() {

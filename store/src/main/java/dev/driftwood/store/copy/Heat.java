@@ -3,13 +3,24 @@ package dev.driftwood.store.copy;
 import java.time.Duration;
 
 /**
- * How much one file has lately been read on this node, in whole readings of it. That is also the traffic that a copy
+ * How much one file has lately been wanted on this node, in whole readings of it. That is also the traffic that a copy
  * saves for each byte that it takes up, whether readers want all of the file or ranges. Thread-safe.
+ *
+ * <p>A long memory keeps ordinary traffic from shuffling the copies. It would also keep a file that has just gone viral
+ * out for minutes, behind the last one that did. So what is remembered has a ceiling, and a surge counts at once for
+ * about what it would add up to if it lasted.
  */
 final class Heat {
     private static final double HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final double MOST_REMEMBERED = 100;
+    private static final double SURGE_HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final double SURGE_WEIGHT = HALF_LIFE_NANOS / SURGE_HALF_LIFE_NANOS;
 
-    private double readings;
+    /** So many readings within a second or so may be chance. */
+    private static final double LEAST_SURGE = 3;
+
+    private double remembered;
+    private double recent;
     private long readAt;
     private long lastEnd;
 
@@ -20,17 +31,24 @@ final class Heat {
     /** @return whether the read went back over ground that the last one had passed, as a second reader's does */
     synchronized boolean add(long offset, int length, long size, long now) {
         boolean wentBack = offset < lastEnd;
-        readings = readings(now) + (double) length / (double) size;
+        double share = (double) length / (double) size;
+        remembered = Math.min(MOST_REMEMBERED, faded(remembered, HALF_LIFE_NANOS, now) + share);
+        recent = faded(recent, SURGE_HALF_LIFE_NANOS, now) + share;
         readAt = now;
         lastEnd = offset + length;
         return wentBack;
     }
 
     synchronized double readings(long now) {
-        return readings * Math.pow(0.5, (double) Math.max(0, now - readAt) / HALF_LIFE_NANOS);
+        double surge = Math.max(0, faded(recent, SURGE_HALF_LIFE_NANOS, now) - LEAST_SURGE);
+        return faded(remembered, HALF_LIFE_NANOS, now) + SURGE_WEIGHT * surge;
     }
 
     synchronized Duration idle(long now) {
         return Duration.ofNanos(now - readAt);
+    }
+
+    private double faded(double readings, double halfLifeNanos, long now) {
+        return readings * Math.pow(0.5, (double) Math.max(0, now - readAt) / halfLifeNanos);
     }
 }

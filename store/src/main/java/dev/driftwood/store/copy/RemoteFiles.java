@@ -79,6 +79,10 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         return isCopied(Chunk.at(file, offset));
     }
 
+    public void noteMissed(StoredFile file, long offset, int length) {
+        copies.noteMissed(file, offset, length);
+    }
+
     /** Begins to fetch every chunk that the range touches, as far as the budget goes. Never blocks. */
     public void readAhead(StoredFile file, long from, long to) {
         for (long at = from; at < Math.min(to, file.getSize()); ) {

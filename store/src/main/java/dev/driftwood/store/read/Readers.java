@@ -35,18 +35,28 @@ public record Readers(
 
     /** Does nothing for a version that this node has neither opened nor read lately: finding it could block. */
     public void readAhead(ObjectName name, long version, long offset, long length) {
-        if (shards.isHere(name.hash())) {
-            return;
+        for (Extent extent : remoteFilesOf(name, version)) {
+            long from = offset - extent.getOffset();
+            remote.readAhead(extent.getFile(), Math.max(0, from), from + length);
         }
-        List<Extent> extents = versions.remembered(new Versions.Pin(name, version))
-                .map(layout -> layout.located().getExtentsList())
-                .orElse(List.of());
-        for (Extent extent : extents) {
-            if (extent.hasFile()) {
-                long from = offset - extent.getOffset();
-                remote.readAhead(extent.getFile(), Math.max(0, from), from + length);
+    }
+
+    public void noteMissed(ObjectName name, long version, long offset, int length) {
+        for (Extent extent : remoteFilesOf(name, version)) {
+            long from = offset - extent.getOffset();
+            if (from >= 0 && from < extent.getFile().getSize()) {
+                remote.noteMissed(extent.getFile(), from, length);
             }
         }
+    }
+
+    private List<Extent> remoteFilesOf(ObjectName name, long version) {
+        return versions.remembered(new Versions.Pin(name, version))
+                .filter(_ -> !shards.isHere(name.hash()))
+                .map(layout -> layout.located().getExtentsList().stream()
+                        .filter(Extent::hasFile)
+                        .toList())
+                .orElse(List.of());
     }
 
     private boolean isCached(Extent extent, long offset) {

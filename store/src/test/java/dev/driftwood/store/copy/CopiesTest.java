@@ -53,6 +53,19 @@ class CopiesTest {
     }
 
     @Test
+    void aFileThatGoesViralDisplacesThoseThatWereViralAMomentAgoAtItsFirstRead() {
+        read(1, 10_000);
+        read(2, 10_000);
+        now += Duration.ofSeconds(15).toNanos();
+        for (int i = 0; i < 60; i++) {
+            copies.noteMissed(file(3), 0, SIZE / 10);
+        }
+        assertThat(copies.of(file(3))).isEmpty();
+
+        assertThat(copies.noteRead(file(3), 0, SIZE / 10)).isPresent();
+    }
+
+    @Test
     void copiesShrinkAwayWhenTheHeatGoes() {
         read(1, 1000);
         read(2, 2);
