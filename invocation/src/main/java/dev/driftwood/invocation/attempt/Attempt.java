@@ -82,13 +82,21 @@ public final class Attempt {
 
     /** Makes it gather a prefix for identical invocations. Call it before the function starts. */
     public void lead(ByteString work) {
-        leading = Prefix.newBuilder().setWork(work).setTimeMillis(request.getTimeMillis());
+        leading = Prefix.newBuilder()
+                .setWork(work)
+                .setTimeMillis(request.getTimeMillis())
+                .setSeed(request.getSeed());
     }
 
     /** Takes a prefix's history for its own. Call it in place of starting the function. */
     public void follow(Prefix prefix) {
-        history = new History(prefix.getHistory());
+        history = history.after(prefix.getHistory());
         reused = true;
+    }
+
+    /** Whether it would get the prefix's answers: from home's record if it replays, and otherwise from the store. */
+    public boolean wouldReach(Prefix prefix, StoreEffects store) {
+        return history.isReplaying() ? history.replays(prefix.getHistory()) : store.wouldAnswerAlike(prefix);
     }
 
     void lookedUp(String key) {
@@ -99,7 +107,9 @@ public final class Attempt {
 
     /** Hands over the prefix, if it leads and this step ends it. */
     void share(Step step, Followers followers) {
-        boolean endsPrefix = !(step instanceof Step.Yielded yielded) || yielded.effect() instanceof Effect.Mutation;
+        // A leader that was abandoned has learnt nothing about the work. One of its followers will lead instead.
+        boolean endsPrefix = step instanceof Step.Finished
+                || (step instanceof Step.Yielded yielded && yielded.effect() instanceof Effect.Mutation);
         if (leading != null && endsPrefix) {
             // The mark is its own home's, and would mean something else to another.
             followers.tell(this, leading.setHistory(history.pack().toBuilder().clearMark()), step);

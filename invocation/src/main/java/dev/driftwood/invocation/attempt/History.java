@@ -54,6 +54,16 @@ final class History {
                 .build();
     }
 
+    /** This history, not yet begun, once it has come as far as another run did before its first write. */
+    History after(PackedHistory prefix) {
+        return new History(prefix.toBuilder().addAllAhead(ahead).setMark(mark).build());
+    }
+
+    /** Whether that run saw just what this one is to replay first. */
+    boolean replays(PackedHistory prefix) {
+        return ahead.getFirst().getObservationsList().equals(prefix.getDraft().getObservationsList());
+    }
+
     /** Adds an effect to the digest, before it is answered. */
     void note(Effect effect) {
         if (!(effect instanceof Effect.Refetch)) {

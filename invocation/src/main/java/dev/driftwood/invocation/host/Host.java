@@ -102,7 +102,7 @@ public final class Host implements Recovery.Runner {
         var limits = Functions.limitsOf(request.getCode());
         Visit visit = visit(attempt);
         welcome(visit, function -> {
-            Optional<Step> shared = isFirst ? reuse.skipAhead(attempt, function, visit.lodger()) : Optional.empty();
+            Optional<Step> shared = reuse.skipAhead(attempt, isFirst, function, visit.lodger());
             if (shared.isPresent()) {
                 attempt.journey().skippedTo(shared.get());
                 return shared.get();

@@ -26,6 +26,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Lets a new attempt start from another's prefix, and takes a leader's prefix back to where its followers wait. */
 public final class Reuse implements Followers {
@@ -61,23 +62,31 @@ public final class Reuse implements Followers {
         return isOn && shared.covers(workOf(request));
     }
 
-    /** The attempt's step at the end of a prefix, if it need not run for itself. Only for an invocation's first attempt. */
-    public Optional<Step> skipAhead(Attempt attempt, LoadedFunction function, Supervisor supervisor)
+    /** The attempt's step at the end of a prefix, if it need not run for itself. */
+    public Optional<Step> skipAhead(Attempt attempt, boolean isFirst, LoadedFunction function, Supervisor supervisor)
             throws InvalidContinuationException, InterruptedException {
         if (!isOn) {
             return Optional.empty();
         }
         ByteString work = workOf(attempt.request());
-        switch (shared.join(work, store::wouldAnswerAlike)) {
-            case SharedWork.Alone() -> {}
-            case SharedWork.Leader() -> attempt.lead(work);
-            case SharedWork.Follower(var prefix) -> {
-                attempt.follow(prefix);
-                reused.increment();
-                return Optional.of(stepOf(prefix, attempt.request(), function, supervisor));
-            }
+        Predicate<Prefix> fits = prefix -> attempt.wouldReach(prefix, store);
+        Optional<Prefix> taken =
+                isFirst ? join(attempt, work, fits) : shared.peek(work).filter(fits);
+        if (taken.isEmpty()) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        attempt.follow(taken.get());
+        reused.increment();
+        return Optional.of(stepOf(taken.get(), attempt.request(), function, supervisor));
+    }
+
+    private Optional<Prefix> join(Attempt attempt, ByteString work, Predicate<Prefix> fits)
+            throws InterruptedException {
+        SharedWork.Role role = shared.join(work, attempt.request().getSeed(), fits);
+        if (role instanceof SharedWork.Leader) {
+            attempt.lead(work);
+        }
+        return role instanceof SharedWork.Follower follower ? Optional.of(follower.prefix()) : Optional.empty();
     }
 
     private static Step stepOf(Prefix prefix, Request request, LoadedFunction function, Supervisor supervisor)

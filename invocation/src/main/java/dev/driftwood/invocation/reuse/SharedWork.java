@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.wire.Prefix;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p><b>Why it is safe.</b> A function that has not looked at time or randomness is decided by its code, its arguments
  * and its answers. Reads are decided by the versions that were opened. So an invocation that repeats a run's look-ups
  * for itself, and gets the same answers, would have reached the very same state, with the same history. It may take that
- * state, the <em>prefix</em>, in place of computing it. A prefix ends before the first write.
+ * state, the <em>prefix</em>, in place of computing it. A prefix ends before the first write. An invocation that was
+ * already waiting when the run began need not repeat anything, for those look-ups are as fresh as its own would be. So
+ * followers get on, however often the object is overwritten.
  *
  * <p>Most requests are never repeated, and fetching a prefix costs as much as shipping a continuation. So a request is
  * shared only once it has been seen a few times.
@@ -24,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class SharedWork {
     private static final int SIGHTINGS_BEFORE_SHARING = 3;
     private static final int MAX_REQUESTS = 20_000;
-    private static final int MAX_FOLLOWERS = 2_000;
+    private static final int MAX_FOLLOWERS = 1_000;
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
     /** After this, a leader is taken to be lost, and one of its followers leads. */
     private static final Duration LEADERS_TIME = Duration.ofSeconds(3);
 
-    private static final Duration FOLLOWERS_PATIENCE = Duration.ofSeconds(8);
+    /** Longer than any function may run. Followers that all gave up on a slow leader would only make it slower. */
+    private static final Duration FOLLOWERS_PATIENCE = Duration.ofSeconds(15);
 
     public sealed interface Role {}
 
@@ -39,19 +43,20 @@ public final class SharedWork {
     /** It runs, and sends its prefix back to this node. */
     public record Leader() implements Role {}
 
-    public record Follower(Prefix prefix) implements Role {}
+    /** @param run which of its flight's leaders computed the prefix, counting from 1; or 0 if that is forgotten */
+    public record Follower(Prefix prefix, long run) implements Role {}
 
     private final Cache<ByteString, Flight> flights = Caffeine.newBuilder()
             .maximumSize(MAX_REQUESTS)
-            .expireAfterAccess(MEMORY)
+            .expireAfterAccess(MEMORY.plus(FOLLOWERS_PATIENCE))
             .executor(Runnable::run)
             .build();
-    private final Cache<ByteString, Prefix> prefixes;
+    private final Cache<ByteString, Follower> landed;
 
     public SharedWork(long maxBytes) {
-        prefixes = Caffeine.newBuilder()
+        landed = Caffeine.newBuilder()
                 .maximumWeight(maxBytes)
-                .weigher((ByteString _, Prefix prefix) -> prefix.getSerializedSize())
+                .weigher((ByteString _, Follower role) -> role.prefix().getSerializedSize())
                 .expireAfterAccess(MEMORY)
                 .executor(Runnable::run)
                 .build();
@@ -60,20 +65,35 @@ public final class SharedWork {
     /** Whether one more such invocation would most likely compute nothing. */
     public boolean covers(ByteString work) {
         Flight flight = flights.getIfPresent(work);
-        return prefixes.getIfPresent(work) != null || (flight != null && flight.takesFollowers());
+        return flight != null && (landed.getIfPresent(work) != null || flight.takesFollowers());
     }
 
-    /** Waits if a leader is under way. {@code isFresh} repeats a prefix's look-ups for this invocation. */
-    public Role join(ByteString work, Predicate<Prefix> isFresh) throws InterruptedException {
-        Flight flight = flights.get(work, _ -> new Flight());
+    /**
+     * For an invocation's first attempt. Waits if a leader is under way.
+     *
+     * @param seed the invocation's own, which its prefix will bear if it leads
+     * @param isFresh repeats a prefix's look-ups for this invocation
+     */
+    public Role join(ByteString work, long seed, Predicate<Prefix> isFresh) throws InterruptedException {
+        Flight flight = flights.get(work, _ -> new Flight(work));
+        long runsBefore = flight.arrive();
         Deadline patience = Deadline.after(FOLLOWERS_PATIENCE);
         while (true) {
-            Role role = flight.board(work, patience);
-            if (!(role instanceof Follower(var prefix)) || isFresh.test(prefix)) {
+            Role role = flight.board(seed, patience);
+            if (!(role instanceof Follower(var prefix, var run)) || run > runsBefore || isFresh.test(prefix)) {
                 return role;
             }
-            prefixes.asMap().remove(work, prefix);
+            landed.asMap().remove(work, role);
         }
+    }
+
+    /** For a later attempt, which never leads: the prefix that is here, or that a leader brings in its time. */
+    public Optional<Prefix> peek(ByteString work) throws InterruptedException {
+        Flight flight = flights.getIfPresent(work);
+        if (flight != null) {
+            flight.awaitLeader(Deadline.after(LEADERS_TIME));
+        }
+        return Optional.ofNullable(landed.getIfPresent(work)).map(Follower::prefix);
     }
 
     /** Takes a leader's prefix. One that holds no state says that the work cannot be shared, or is too cheap to. */
@@ -85,22 +105,43 @@ public final class SharedWork {
     }
 
     private final class Flight {
+        private final ByteString work;
         private int sightings;
         private int followers;
+        private long runs;
+        private long leadersSeed;
         private @Nullable Deadline leaderUntil;
         private @Nullable Deadline unshareableUntil;
 
-        synchronized Role board(ByteString work, Deadline patience) throws InterruptedException {
+        Flight(ByteString work) {
+            this.work = work;
+        }
+
+        /** Returns how many leaders have begun so far. */
+        synchronized long arrive() {
             sightings = Math.min(sightings + 1, SIGHTINGS_BEFORE_SHARING);
+            return runs;
+        }
+
+        synchronized Role board(long seed, Deadline patience) throws InterruptedException {
             while (sightings == SIGHTINGS_BEFORE_SHARING && !lasts(unshareableUntil) && !patience.hasPassed()) {
-                Prefix prefix = prefixes.getIfPresent(work);
-                if (prefix != null) {
-                    return new Follower(prefix);
+                Follower role = landed.getIfPresent(work);
+                if (role != null) {
+                    return role;
                 }
-                if (leaderUntil == null || leaderUntil.hasPassed()) {
+                if (!lasts(leaderUntil)) {
                     leaderUntil = Deadline.after(LEADERS_TIME);
+                    leadersSeed = seed;
+                    runs++;
                     return new Leader();
                 }
+                awaitLeader(patience);
+            }
+            return new Alone();
+        }
+
+        synchronized void awaitLeader(Deadline patience) throws InterruptedException {
+            if (leaderUntil != null) {
                 followers++;
                 try {
                     TimeUnit.NANOSECONDS.timedWait(
@@ -109,14 +150,13 @@ public final class SharedWork {
                     followers--;
                 }
             }
-            return new Alone();
         }
 
         synchronized void land(Prefix prefix) {
             if (prefix.getStateCase() == Prefix.StateCase.STATE_NOT_SET) {
                 unshareableUntil = Deadline.after(MEMORY);
             } else {
-                prefixes.put(prefix.getWork(), prefix);
+                landed.put(work, new Follower(prefix, prefix.getSeed() == leadersSeed ? runs : 0));
             }
             leaderUntil = null;
             notifyAll();

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.identity.NodeId;
@@ -19,6 +20,8 @@ import dev.driftwood.invocation.Reserving;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.reuse.Reuse;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Observation;
 import dev.driftwood.invocation.wire.Verdict;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -29,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nobody repeats a listing before taking a prefix, so one that followed a listing could be stale. */
 class SharedPrefixTest {
     private static final NodeId SELF = new NodeId("s0", 1);
     private static final int SIGHTINGS_BEFORE_SHARING = 3;
@@ -38,19 +40,51 @@ class SharedPrefixTest {
 
     @Test
     void aRunThatListedNothingIsShared() throws Exception {
-        assertThat(takenOverAfter(List.of())).isPresent();
+        assertThat(takenOverAfter(leader -> {}, attempt())).isPresent();
     }
 
+    /** Nobody repeats a listing before taking a prefix, so one that followed a listing could be stale. */
     @ParameterizedTest
     @ValueSource(ints = {1, 1000})
     void aRunThatListedIsNotSharedEvenIfTheListingOutgrewItsHistory(int keys) throws Exception {
         var entry = new Answer.Listing.Entry("test/" + "k".repeat(1000), 1, 1);
 
-        assertThat(takenOverAfter(List.of(new Answer.Listing(Collections.nCopies(keys, entry)))))
-                .isEmpty();
+        var listing = new Answer.Listing(Collections.nCopies(keys, entry));
+
+        assertThat(takenOverAfter(leader -> list(leader, listing), attempt())).isEmpty();
     }
 
-    private static Optional<Step> takenOverAfter(List<Answer.Listing> listings) throws Exception {
+    @Test
+    void aLeaderThatIsAbandonedDoesNotEndTheSharing() throws Exception {
+        Followers toldTooSoon = (_, _, step) -> fail("the followers were told of " + step);
+
+        assertThat(takenOverAfter(leader -> leader.share(Step.Abandoned.CANCELLED, toldTooSoon), attempt()))
+                .isPresent();
+    }
+
+    @Test
+    void aReplayTakesAPrefixOnlyIfThatSawWhatItsHomeRecorded() throws Exception {
+        Intent sawNothing = Intent.newBuilder().setKey("test/out").build();
+        Intent sawSomething = sawNothing.toBuilder()
+                .addObservations(Observation.getDefaultInstance())
+                .build();
+        Attempt alike = attempt(sawNothing);
+
+        assertThat(takenOverAfter(_ -> {}, alike)).isPresent();
+        assertThat(alike.history().isReplaying()).isTrue();
+        assertThat(takenOverAfter(_ -> {}, attempt(sawSomething))).isEmpty();
+    }
+
+    private interface Doings {
+        void of(Attempt leader) throws Exception;
+    }
+
+    private static void list(Attempt leader, Answer.Listing listing) throws Exception {
+        leader.history().note(new Effect.List("test/", "", 1000));
+        leader.history().answer(() -> listing);
+    }
+
+    private static Optional<Step> takenOverAfter(Doings doings, Attempt follower) throws Exception {
         var anyPort = new Address("127.0.0.1", 0);
         var settings = new Transport.Settings(anyPort, anyPort, new Secret("known to this test alone"), 1 << 20);
         var meters = new SimpleMeterRegistry();
@@ -62,22 +96,20 @@ class SharedPrefixTest {
             }
             Attempt leader = attempt();
             skipAhead(reuse, leader);
-            for (Answer.Listing listing : listings) {
-                leader.history().note(new Effect.List("test/", "", 1000));
-                leader.history().answer(() -> listing);
-            }
+            doings.of(leader);
             leader.share(FINISHED, reuse);
 
-            return skipAhead(reuse, attempt());
+            return skipAhead(reuse, follower);
         }
     }
 
     private static Optional<Step> skipAhead(Reuse reuse, Attempt attempt) throws Exception {
-        return reuse.skipAhead(attempt, Reserving.NEVER_RESTORED, Supervisor.UNBOUNDED);
+        return reuse.skipAhead(
+                attempt, !attempt.history().isReplaying(), Reserving.NEVER_RESTORED, Supervisor.UNBOUNDED);
     }
 
-    private static Attempt attempt() {
-        var granted = Verdict.newBuilder();
+    private static Attempt attempt(Intent... recorded) {
+        var granted = Verdict.newBuilder().addAllIntents(List.of(recorded));
         granted.getEntryBuilder().getRequestBuilder().setGateway(SELF.toString());
         return Attempt.begin(new ShardId(1), granted.build(), new Journey.Stop("s0", new Habits()));
     }
