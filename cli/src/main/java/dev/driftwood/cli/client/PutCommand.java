@@ -1,11 +1,16 @@
 package dev.driftwood.cli.client;
 
+import dev.driftwood.cluster.Chore;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
-import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -20,6 +25,8 @@ import picocli.CommandLine.Parameters;
         footer = {"", "Example:", "  ./driftwood put photos/cat.jpg cat.jpg"})
 public final class PutCommand implements Runnable {
     static final Duration TRANSFER_WAIT = Duration.ofHours(1);
+
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
     @Parameters(index = "0", paramLabel = "BUCKET/KEY")
     String object;
@@ -36,18 +43,36 @@ public final class PutCommand implements Runnable {
     @Override
     public void run() {
         String bucket = bucketOf(object);
+        if (!Files.isRegularFile(file)) {
+            throw new LabException("there is no file " + file + ". For a folder or a pipe, use an S3 client");
+        }
         DriftwoodClient client = connection.client().withTimeout(TRANSFER_WAIT);
-        try {
-            var body = BodyPublishers.ofFile(file);
+        try (var in = FileChannel.open(file);
+                var progress = new Chore("progress", PROGRESS_INTERVAL, () -> report(in))) {
             if (client.head(bucket).status() == 404) {
                 Replies.require(client.createBucket(bucket));
             }
-            Response saved = Replies.require(client.send("PUT", DriftwoodClient.path(object), body));
+            progress.start();
+            Response saved = Replies.require(client.send("PUT", DriftwoodClient.path(object), bodyOf(in)));
             long version = Long.parseLong(saved.header("X-Driftwood-Version").orElseThrow());
             System.out.println(
                     json ? Json.pretty(new Saved(object, version)) : "Saved " + object + ", version " + version);
-        } catch (FileNotFoundException e) {
-            throw new LabException("there is no file " + file, e);
+        } catch (IOException e) {
+            throw new LabException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    private static BodyPublisher bodyOf(FileChannel in) throws IOException {
+        return in.size() == 0
+                ? BodyPublishers.noBody()
+                : BodyPublishers.fromPublisher(
+                        BodyPublishers.ofInputStream(() -> Channels.newInputStream(in)), in.size());
+    }
+
+    private static void report(FileChannel in) throws IOException {
+        long sentMib = in.position() >> 20;
+        if (sentMib > 0) {
+            System.err.printf("driftwood: sent %d of %d MiB%n", sentMib, in.size() >> 20);
         }
     }
 
