@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.StringValue;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.transport.wire.Challenge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -91,6 +92,20 @@ class PeerPortFuzzTest {
                         == 0);
         assertThat(peer.call(node.address(), VOTE, BALLOT, Deadline.after(PATIENCE)))
                 .isEqualTo(BALLOT);
+    }
+
+    @Test
+    void aPeerThatSpeaksALaterProtocolIsRefusedAndToldNothing() {
+        var handshake = new Handshake(Handshake.Role.DIALLER, new Handshake.Party(peer.self(), peer.address()), SECRET);
+        var dialler = new EmbeddedChannel(handshake);
+        var challenge = Challenge.newBuilder().setProtocol(1000).build();
+
+        dialler.writeInbound(
+                Frames.write(Unpooled.buffer(), Frames.HANDSHAKE, 0, challenge).skipBytes(Integer.BYTES));
+
+        assertThat(handshake.peer().exceptionNow()).hasMessageContaining("protocol 1000");
+        assertThat(dialler.outboundMessages()).isEmpty();
+        assertThat(dialler.isOpen()).isFalse();
     }
 
     private byte[] afterHandshake() {
