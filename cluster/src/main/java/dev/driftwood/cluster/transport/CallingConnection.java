@@ -41,6 +41,7 @@ final class CallingConnection extends Connection {
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile boolean owesAnswer;
+    private volatile boolean hasHungUp;
     private int silentTicks;
 
     /** Written by the event loop, and read by the caller once {@code ended} opens. */
@@ -122,6 +123,12 @@ final class CallingConnection extends Connection {
         return !call.hasExpired;
     }
 
+    /** Closes, without holding that against the peer. */
+    void hangUp() {
+        hasHungUp = true;
+        close();
+    }
+
     /** Asks for a sign of life, unless one is awaited already. */
     void probe() {
         if (!owesAnswer) {
@@ -187,7 +194,9 @@ final class CallingConnection extends Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        peer.suspect();
+        if (!hasHungUp) {
+            peer.suspect();
+        }
         calls.values().forEach(call -> call.ended.countDown());
     }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ final class Peer {
     private static final Duration REDIAL_PAUSE = Duration.ofMillis(100);
 
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
-    private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
+    static final int IDLE_SWEEPS = 3;
 
     /** Where to dial, and who must answer there, if it matters. */
     record Route(Address address, @Nullable NodeId node) {
@@ -46,7 +47,7 @@ final class Peer {
     private final Route route;
     private final Sockets sockets;
     private final Map<Lane, Dial> dials = new EnumMap<>(Lane.class);
-    private Deadline idleAt = Deadline.after(IDLE_LIMIT);
+    private final Map<Lane, Integer> idleSweeps = new EnumMap<>(Lane.class);
     private Deadline nextProbe = Deadline.after(Duration.ZERO);
     private volatile boolean suspect;
 
@@ -98,26 +99,38 @@ final class Peer {
         }
     }
 
-    /** Marks this peer as in use, so that it is not closed under the caller. */
-    synchronized Peer touch() {
-        idleAt = Deadline.after(IDLE_LIMIT);
+    /** Marks the lane as in use, so that its connection is not closed under the caller. */
+    synchronized Peer touch(Lane lane) {
+        idleSweeps.put(lane, 0);
         return this;
     }
 
-    /** Closes the connections if nobody has used them for a while, and says whether it did. */
-    synchronized boolean closeIfIdle() {
-        var open = dials.values().stream().flatMap(dial -> dial.open().stream()).toList();
-        if (!idleAt.hasPassed() || open.stream().anyMatch(CallingConnection::isBusy)) {
-            return false;
+    /**
+     * Closes each lane's connection that has gone unused for a few sweeps, and says whether that leaves none. In a large
+     * cluster most pairs of nodes talk all the time, but seldom move bytes.
+     */
+    synchronized boolean sweep() {
+        for (Lane lane : List.copyOf(idleSweeps.keySet())) {
+            Optional<CallingConnection> open =
+                    Optional.ofNullable(dials.get(lane)).flatMap(Dial::open);
+            if (idleSweeps.merge(lane, 1, Integer::sum) > IDLE_SWEEPS
+                    && open.filter(CallingConnection::isBusy).isEmpty()) {
+                open.ifPresent(CallingConnection::hangUp);
+                dials.remove(lane);
+                idleSweeps.remove(lane);
+            }
         }
-        open.forEach(CallingConnection::close);
-        return true;
+        return idleSweeps.isEmpty();
+    }
+
+    synchronized long openConnections() {
+        return dials.values().stream().filter(dial -> dial.open().isPresent()).count();
     }
 
     private synchronized void probe() {
         if (nextProbe.hasPassed()) {
             nextProbe = Deadline.after(PROBE_INTERVAL);
-            touch().dial(Lane.CONTROL).open().ifPresent(CallingConnection::probe);
+            touch(Lane.CONTROL).dial(Lane.CONTROL).open().ifPresent(CallingConnection::probe);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.tls.Tls;
 import dev.driftwood.cluster.transport.Peer.Route;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,11 +27,11 @@ import java.util.stream.Collectors;
  *   <li>A slow, paused or cut-off peer holds up only the calls to it, and costs a bounded amount of memory.
  *   <li>Requests are admitted against their lane's budget, and refused as busy beyond it. A reply is as large as its
  *       caller asked for, so the caller budgets for it.
- *   <li>Connections open on first use and close after a minute without any, so there is no full mesh.
+ *   <li>A lane's connection opens on first use and closes after a minute without any, so an idle cluster has no mesh.
  * </ul>
  */
 public final class Transport implements AutoCloseable {
-    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(20);
+    private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
     private static final Duration ACQUAINTANCE_LIFETIME = Duration.ofMinutes(10);
     private static final int MAX_ACQUAINTANCES = 4096;
 
@@ -72,7 +73,14 @@ public final class Transport implements AutoCloseable {
         this.directory = directory;
         this.services = new Services(settings.inboundBytes(), metrics);
         this.sockets = new Sockets(self, settings, services, this::meet, metrics);
-        sockets.every(IDLE_CHECK_INTERVAL, this::closeIdlePeers);
+        sockets.every(SWEEP_INTERVAL, this::sweep);
+        Gauge.builder(
+                        "driftwood.transport.connections",
+                        () -> peers.values().stream()
+                                .mapToLong(Peer::openConnections)
+                                .sum())
+                .description("Open connections that this node dialled")
+                .register(metrics);
     }
 
     public NodeId self() {
@@ -126,7 +134,8 @@ public final class Transport implements AutoCloseable {
     /** Whether the machine answers that nothing listens there, which unlike silence shows that no process runs. */
     public boolean isPortClosed(Address address, Deadline deadline) {
         try {
-            return !closed && peerAt(new Route(address, null)).refusesConnections(Lane.CONSENSUS, deadline);
+            return !closed
+                    && peerAt(new Route(address, null), Lane.CONSENSUS).refusesConnections(Lane.CONSENSUS, deadline);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
@@ -152,11 +161,11 @@ public final class Transport implements AutoCloseable {
         if (closed || deadline.hasPassed()) {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
-        return peerAt(route).connection(rpc.lane(), deadline).call(rpc, request, deadline);
+        return peerAt(route, rpc.lane()).connection(rpc.lane(), deadline).call(rpc, request, deadline);
     }
 
-    private Peer peerAt(Route route) {
-        return peers.compute(route, (_, known) -> known == null ? new Peer(route, sockets) : known.touch());
+    private Peer peerAt(Route route, Lane lane) {
+        return peers.compute(route, (_, known) -> (known == null ? new Peer(route, sockets) : known).touch(lane));
     }
 
     private Optional<Route> routeTo(NodeId node) {
@@ -172,9 +181,9 @@ public final class Transport implements AutoCloseable {
         acquaintances.put(party.node(), new Acquaintance(party.address(), directory.addressOf(party.node())));
     }
 
-    private void closeIdlePeers() {
+    void sweep() {
         for (Route route : peers.keySet()) {
-            peers.computeIfPresent(route, (_, peer) -> peer.closeIfIdle() ? null : peer);
+            peers.computeIfPresent(route, (_, peer) -> peer.sweep() ? null : peer);
         }
     }
 }

@@ -82,6 +82,20 @@ class TransportTest {
     }
 
     @Test
+    void anUnusedLaneClosesWhileAnotherIsInUseAndNobodyIsSuspected() throws Exception {
+        server.call(client.self(), BULK_ECHO, HELLO, soon());
+        for (int sweeps = 0; sweeps <= Peer.IDLE_SWEEPS; sweeps++) {
+            server.call(client.self(), ECHO, HELLO, soon());
+            assertThat(dialledByServer()).isEqualTo(2);
+            server.sweep();
+        }
+
+        assertThat(dialledByServer()).isOne();
+        assertThat(server.isUnresponsive(client.self())).isFalse();
+        assertThat(server.call(client.self(), BULK_ECHO, HELLO, soon())).isEqualTo(HELLO);
+    }
+
+    @Test
     void aNodesCallToItselfSharesNoBufferWithItsHandler() throws Exception {
         var sent = ByteBuffer.wrap(new byte[] {1});
 
@@ -248,6 +262,10 @@ class TransportTest {
             await().atMost(PATIENCE).until(() -> !client.isUnresponsive(server.self()));
             assertThat(client.call(server.self(), BULK_ECHO, HELLO, soon())).isEqualTo(HELLO);
         }
+    }
+
+    private double dialledByServer() {
+        return serverMeters.get("driftwood.transport.connections").gauge().value();
     }
 
     private double inboundBulkBytes() {
