@@ -112,8 +112,7 @@ public final class InvocationService implements AutoCloseable {
                 reuse,
                 reports,
                 endings::announce);
-        invocations =
-                new Invocations(transport.self(), cluster.maps(), functions, homes, host, claims, endings, memory);
+        invocations = new Invocations(transport.self(), functions, homes, host, claims, endings, memory);
         localHomes = new LocalHomes(
                 cluster.groups(),
                 transport,

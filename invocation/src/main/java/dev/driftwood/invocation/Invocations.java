@@ -3,8 +3,6 @@ package dev.driftwood.invocation;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.MapCache;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
@@ -41,7 +39,7 @@ public final class Invocations {
     private static final Duration CLAIM_PATIENCE = Reports.INTERVAL.multipliedBy(2);
 
     private final NodeId self;
-    private final MapCache maps;
+
     private final Functions functions;
     private final Homes homes;
     private final Host host;
@@ -52,16 +50,10 @@ public final class Invocations {
     private final SecureRandom seeds = new SecureRandom();
 
     Invocations(
-            NodeId self,
-            MapCache maps,
-            Functions functions,
-            Homes homes,
-            Host host,
-            Claims claims,
-            Endings endings,
-            Budget memory) {
+            NodeId self, Functions functions, Homes homes, Host host, Claims claims, Endings endings, Budget memory) {
+
         this.self = self;
-        this.maps = maps;
+
         this.functions = functions;
         this.homes = homes;
         this.host = host;
@@ -99,20 +91,20 @@ public final class Invocations {
 
     /** The invocation's record, if any send of the id has been accepted. */
     public Optional<InvocationRecord> find(String id) throws HomeUnreachable {
-        return homes.find(homeOf(id), id).map(InvocationRecord::of);
+        return homes.find(id).map(InvocationRecord::of);
     }
 
     private InvocationReply send(Request request, Duration wait) throws HomeUnreachable {
         if (!host.admit(request)) {
             return overloaded();
         }
-        var send = new Send(homes, homeOf(request.getId()), request);
+        var send = new Send(homes, request);
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
                 startThenAccept(send);
             } else {
-                send.acceptFirst().ifPresent(granted -> host.start(send.home(), granted));
+                send.acceptFirst().ifPresent(host::start);
             }
             Verdict verdict = send.verdict();
             var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
@@ -120,7 +112,7 @@ public final class Invocations {
                 return new InvocationReply.Refused(
                         Reason.CONFLICT, "this id already names a request with another function or other arguments");
             }
-            Entry entry = await(send.home(), verdict, waiter, Deadline.after(wait));
+            Entry entry = await(verdict, waiter, Deadline.after(wait));
             if (verdict.getGranted()) {
                 headStarts.sawNew();
             } else {
@@ -136,19 +128,19 @@ public final class Invocations {
             return;
         }
         if (host.admitRetry()) {
-            send.acceptForAnotherAttempt().ifPresent(granted -> host.start(send.home(), granted));
+            send.acceptForAnotherAttempt().ifPresent(host::start);
         } else {
             var _ = send.acceptFirst();
         }
     }
 
-    private Entry await(ShardId home, Verdict accepted, Endings.Waiter waiter, Deadline deadline) {
+    private Entry await(Verdict accepted, Endings.Waiter waiter, Deadline deadline) {
         Entry entry = accepted.getEntry();
         Duration interval = accepted.getGranted() ? ASK_INTERVAL : FIRST_ASK_WHEN_JOINED;
         try {
             while (!entry.hasEnding() && !deadline.hasPassed()) {
                 Entry known = entry;
-                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(home, known));
+                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known));
                 interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
             }
         } catch (InterruptedException _) {
@@ -157,11 +149,9 @@ public final class Invocations {
         return entry;
     }
 
-    private Entry askHome(ShardId home, Entry known) {
+    private Entry askHome(Entry known) {
         try {
-            return host.admitQuestion()
-                    ? homes.find(home, known.getRequest().getId()).orElse(known)
-                    : known;
+            return host.admitQuestion() ? homes.find(known.getRequest().getId()).orElse(known) : known;
         } catch (HomeUnreachable _) {
             return known;
         }
@@ -176,10 +166,6 @@ public final class Invocations {
                 .setTimeMillis(System.currentTimeMillis())
                 .setGateway(self.toString())
                 .build();
-    }
-
-    private ShardId homeOf(String id) {
-        return maps.current().shardFor(id);
     }
 
     private static InvocationReply overloaded() {

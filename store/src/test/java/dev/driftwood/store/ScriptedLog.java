@@ -135,6 +135,11 @@ final class ScriptedLog {
         }
 
         @Override
+        public void split(ShardId shard, Deadline deadline) {
+            throw new UnsupportedOperationException("the store never asks for one");
+        }
+
+        @Override
         public List<Replica> replicas() {
             return replica(SHARD).stream().toList();
         }

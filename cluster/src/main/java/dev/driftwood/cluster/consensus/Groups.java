@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.ShardId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,6 +19,13 @@ public interface Groups extends GroupCalls {
 
     /** Asks the group's replicas, until one of them says that it leads. */
     Optional<NodeId> askForLeader(GroupId group, Deadline deadline);
+
+    /**
+     * Has a shard begin to split in two. It then finishes by itself, whatever fails, as soon as it has a majority.
+     *
+     * @throws NotApplied also if it is moving, or this node's map has yet to hear of its last split
+     */
+    void split(ShardId shard, Deadline deadline) throws NotApplied, OutcomeUnknown;
 
     /** The replicas that are running on this node. One that is missing now may be back in a moment. */
     List<Replica> replicas();

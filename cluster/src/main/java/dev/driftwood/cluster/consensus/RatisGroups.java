@@ -11,6 +11,7 @@ import dev.driftwood.cluster.consensus.replica.Upkeep;
 import dev.driftwood.cluster.consensus.routing.RequestService;
 import dev.driftwood.cluster.consensus.routing.Router;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
+import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.Machines;
 import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Command;
@@ -19,9 +20,10 @@ import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -107,6 +109,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 "1 while the disk is too full for writes",
                 () -> host.reserve().wasFull() ? 1 : 0);
         gauge("memory.bytes", "RocksDB's caches and write buffers", this::usedMemoryBytes);
+        onApplied(upkeep::noticeSplit);
         upkeep.start();
     }
 
@@ -126,12 +129,19 @@ public final class RatisGroups implements Groups, AutoCloseable {
         if (command.size() > MAX_COMMAND_BYTES) {
             throw new NotApplied("A command has at most " + MAX_COMMAND_BYTES + " bytes, not " + command.size());
         }
-        return router.propose(groupOf(to), command(machine, command), deadline);
+        return router.propose(to, command(machine, command), deadline);
     }
 
     @Override
     public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
-        return router.query(groupOf(to), command(machine, query), deadline);
+        return router.query(to, command(machine, query), deadline);
+    }
+
+    @Override
+    public void split(ShardId shard, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        HashRange range =
+                host.maps().current().rangeOf(shard).orElseThrow(() -> new NotApplied("there is no " + shard));
+        router.propose(shard, Lineage.begin(range), deadline);
     }
 
     @Override
@@ -200,12 +210,5 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     private static Command command(MachineId machine, ByteString body) {
         return Command.newBuilder().setMachine(machine.value()).setBody(body).build();
-    }
-
-    private GroupId groupOf(Recipient to) {
-        return switch (to) {
-            case GroupId group -> group;
-            case KeyHash hash -> host.maps().current().shardFor(hash);
-        };
     }
 }

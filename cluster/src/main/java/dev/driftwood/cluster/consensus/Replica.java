@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import dev.driftwood.cluster.map.GroupId;
+import java.util.List;
 import java.util.function.BiFunction;
 
 /** This node's copy of a group, for background work. All that it says was committed, but may be out of date. */
@@ -15,6 +16,11 @@ public interface Replica {
 
     /** How far it has applied the log. */
     Context context();
+
+    /** The splits that it has seen completed, the oldest first. */
+    default List<Split> splits() {
+        return List.of();
+    }
 
     /**
      * Runs {@code reader} on one consistent state. It should be brief, since it keeps the replica from closing.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cluster at one epoch: its members, its shards, and where each group's replicas are. Immutable.
@@ -107,6 +108,13 @@ public final class ClusterMap {
                 firstHashes[place], place + 1 < firstHashes.length ? firstHashes[place + 1] - 1 : Long.MAX_VALUE);
     }
 
+    public Optional<HashRange> rangeOf(ShardId id) {
+        return shards.stream()
+                .filter(shard -> shard.id().equals(id))
+                .findAny()
+                .map(shard -> rangeAround(new KeyHash(shard.firstHash())));
+    }
+
     private int placeOf(KeyHash hash) {
         int found = Arrays.binarySearch(firstHashes, hash.value());
         return found >= 0 ? found : -found - 2;
@@ -155,6 +163,16 @@ public final class ClusterMap {
         var nextGroups = new HashMap<>(groupsById);
         changedGroups.forEach(group -> nextGroups.put(group.id(), group));
         return new ClusterMap(cluster, epoch + 1, nextMembers.values(), shards, nextGroups.values());
+    }
+
+    /** This epoch, with a shard that a split has made. */
+    public ClusterMap with(Shard shard, Group group) {
+        return new ClusterMap(
+                cluster,
+                epoch,
+                members,
+                Stream.concat(shards.stream(), Stream.of(shard)).toList(),
+                Stream.concat(groups.stream(), Stream.of(group)).toList());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.membership;
 
+import dev.driftwood.cluster.balance.Growth;
 import dev.driftwood.cluster.balance.Planner;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
@@ -15,7 +16,7 @@ import java.util.function.Predicate;
 /**
  * The cluster as one node sees it, for operators.
  *
- * @param settled every group is whole and answering, and nothing is moving or about to: it is safe to stop a node
+ * @param settled every group is whole and answering, and nothing is moving or splitting, or about to: it is safe to stop a node
  * @param moving groups whose replicas are being moved
  * @param degraded groups with a voter that is suspect or lost
  * @param mapGroup the names of the nodes that hold the map
@@ -46,7 +47,8 @@ public record ClusterStatus(
         boolean settled = map.isFounded()
                 && moving == 0
                 && degraded == 0
-                && Planner.plan(map, Set.of()).isEmpty();
+                && Planner.plan(map, Set.of()).isEmpty()
+                && map.shards().stream().noneMatch(shard -> Growth.shouldSplit(map, shard.id(), _ -> false));
         return new ClusterStatus(
                 map.epoch(),
                 settled,

@@ -14,6 +14,8 @@ import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.MapUpdates;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Shard;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.map.wire.MapUpdate;
 import dev.driftwood.cluster.membership.wire.Join;
 import dev.driftwood.cluster.membership.wire.MapCommand;
@@ -145,7 +147,11 @@ final class MapMachine implements Machine {
         return map.next(List.of(member.withDraining(true)), List.of());
     }
 
-    private static ClusterMap report(ClusterMap map, Report report) {
+    private static ClusterMap report(ClusterMap before, Report report) {
+        ClusterMap map = before;
+        for (Report.Split split : report.getSplitsList()) {
+            map = with(map, split);
+        }
         var changed = new ArrayList<Group>();
         for (Report.Voters voters : report.getGroupsList()) {
             List<NodeId> nodes =
@@ -155,7 +161,23 @@ final class MapMachine implements Machine {
                     .filter(group -> !group.withVoters(nodes, voters.getIndex()).equals(group))
                     .ifPresent(group -> changed.add(group.withVoters(nodes, voters.getIndex())));
         }
-        return changed.isEmpty() ? map : map.next(List.of(), changed);
+        return changed.isEmpty() && map.equals(before) ? map : map.next(List.of(), changed);
+    }
+
+    /** A child comes only after its parent, so the map sends every hash to a shard that has it or once had it. */
+    private static ClusterMap with(ClusterMap map, Report.Split split) {
+        var child = new ShardId(split.getChild().getGroup());
+        Optional<Group> parent = map.group(new ShardId(split.getParent()));
+        if (parent.isEmpty() || map.group(child).isPresent()) {
+            return map;
+        }
+        List<NodeId> voters =
+                split.getChild().getNodesList().stream().map(NodeId::parse).toList();
+        NodeId leader =
+                voters.contains(parent.get().preferredLeader()) ? parent.get().preferredLeader() : voters.getFirst();
+        return map.with(
+                new Shard(child, split.getFirstHash()),
+                new Group(child, voters, split.getChild().getIndex(), List.of(), voters, leader));
     }
 
     private static void require(boolean condition, Refusal otherwise) throws Refused {

@@ -32,6 +32,7 @@ import java.util.Optional;
  * Enrolment   it asks the map's group to list it
  * Steward     the map's leader calls the roll, and plans where replicas should be
  * Gossip      each new map spreads to every node, and each group's leader makes its part come true
+ * Splitter    they also split their shards, once the map shows that the cluster has outgrown them
  * Reporter    those leaders tell the map what they have done, and the steward plans again
  * </pre>
  */
@@ -59,6 +60,7 @@ public final class Membership implements AutoCloseable {
     private final Enrolment enrolment;
     private final Steward steward;
     private final Reporter reporter;
+    private final Splitter splitter;
 
     /** Registers the map's machine, so it comes before {@code groups} is started. */
     public Membership(
@@ -77,6 +79,7 @@ public final class Membership implements AutoCloseable {
         this.enrolment = new Enrolment(self, identity, discovery, gossip, mapLog);
         this.steward = new Steward(mapLog, gossip, settings.lostAfter());
         this.reporter = new Reporter(mapLog);
+        this.splitter = new Splitter(mapLog, transport::isUnresponsive);
         groups.register(new MapMachine());
         measure(maps, metrics);
     }
@@ -88,6 +91,7 @@ public final class Membership implements AutoCloseable {
         gossip.start();
         steward.start(transport);
         reporter.start();
+        splitter.start();
     }
 
     /** Whether this node's map lists it, and the replicas that are counted on here are running. It needs no majority. */
@@ -132,6 +136,7 @@ public final class Membership implements AutoCloseable {
 
     @Override
     public void close() {
+        splitter.close();
         reporter.close();
         steward.close();
         enrolment.close();

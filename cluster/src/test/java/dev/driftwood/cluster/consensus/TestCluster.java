@@ -24,6 +24,7 @@ import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -119,6 +120,16 @@ final class TestCluster implements AutoCloseable {
                         .anyMatch(Node::leads));
     }
 
+    /** Whether the node's log of the shard still begins with its first entry. */
+    static boolean hasFirstSegment(Node node) throws IOException {
+        try (var files = Files.walk(node.shardFolder())) {
+            return files.anyMatch(file -> file.getFileName().toString().matches("log_(0-.*|inprogress_0)"));
+        } catch (UncheckedIOException _) {
+            // Something was deleted during the walk.
+            return true;
+        }
+    }
+
     @Override
     public void close() {
         nodes.parallelStream().forEach(Node::stop);
@@ -164,6 +175,7 @@ final class TestCluster implements AutoCloseable {
             retired = false;
             identity.onRetirement(() -> retired = true);
             groups.register(new Lists());
+            groups.register(new Tallies());
             groups.promoteWhen(_ -> holdsItsFiles);
             groups.start();
             life = new Life(identity, maps, transport, groups);
@@ -214,8 +226,12 @@ final class TestCluster implements AutoCloseable {
             return retired;
         }
 
+        Optional<Replica> replica(ShardId shard) {
+            return running ? groups().replica(shard) : Optional.empty();
+        }
+
         Optional<Replica> replica() {
-            return running ? groups().replica(SHARD) : Optional.empty();
+            return replica(SHARD);
         }
 
         boolean leads() {

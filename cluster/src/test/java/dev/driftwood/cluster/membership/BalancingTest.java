@@ -2,7 +2,6 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.balance.FirstMap;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dnodes=2000} runs the large cases at another size. They print what they measure. */
 class BalancingTest {
@@ -157,17 +157,31 @@ class BalancingTest {
                 .allMatch(group -> group.voters().size() == 3);
     }
 
-    @Test
-    void sixNodesGrowToSixtyAndEndUpEven() {
-        var founders = IntStream.range(0, 6)
-                .mapToObj(number -> Members.storage(number, 6))
-                .toList();
-        var cluster = new SimulatedCluster(FirstMap.of(1, founders, 240), 0);
+    @ParameterizedTest(name = "{0} at a time")
+    @ValueSource(ints = {1, 6, 54})
+    void sixNodesGrowToSixtyAndEndUpEven(int step) {
+        var cluster = new SimulatedCluster(Members.founded(6, 6), 0).withSplits();
+        double least = 0;
+        for (int size = 6; size < 60; size += step) {
+            IntStream.range(size, size + step).forEach(number -> cluster.join(Members.storage(number, 6)));
+            least += (double) step / (size + step);
+            while (cluster.round()) {
+                assertThat(cluster.perWorkingNode(ClusterStatus.Node::replicas).getMax())
+                        .isLessThan(40);
+            }
+            assertThat(cluster.perWorkingNode(ClusterStatus.Node::replicas).getAverage())
+                    .isBetween(10.0, 20.0);
+        }
+        report(
+                "growing from 6 to 60, %d at a time, copies %.2f times the least data"
+                        .formatted(step, cluster.copiedData / least),
+                cluster);
 
-        IntStream.range(6, 60).forEach(number -> cluster.join(Members.storage(number, 6)));
-        report("growing from 6 to 60, which needs " + 54 * 12, cluster.settle());
-
-        assertWholeAndSpread(cluster.map());
+        ClusterMap map = cluster.map();
+        assertThat(map.shards())
+                .hasSize(384)
+                .allMatch(shard -> map.rangeOf(shard.id()).orElseThrow().parts() == 384);
+        assertWholeAndSpread(map);
         assertEven(cluster);
     }
 

@@ -3,6 +3,8 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.cluster.balance.Growth;
+import dev.driftwood.cluster.balance.Planner;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
@@ -13,6 +15,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.MapUpdates;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.membership.RollCall.Attendance;
 import dev.driftwood.cluster.membership.wire.Drain;
@@ -40,9 +43,13 @@ final class SimulatedCluster {
     private final Set<NodeId> silent = new HashSet<>();
     private final Set<NodeId> overdue = new HashSet<>();
     private ClusterMap map = ClusterMap.NONE;
+    private boolean splits;
 
     /** Who received each replica of a shard that was copied. */
     final List<NodeId> copies = new ArrayList<>();
+
+    /** The part of all data that those replicas held. */
+    double copiedData;
 
     /** What one node was sent to keep its map current. */
     long updateBytes;
@@ -51,6 +58,12 @@ final class SimulatedCluster {
         random = new Random(seed);
         apply(MapCommand.newBuilder().setRevise(MapUpdates.whole(first)));
         updateBytes = 0;
+    }
+
+    /** From now on, each leader may split one of its shards in each round. */
+    SimulatedCluster withSplits() {
+        splits = true;
+        return this;
     }
 
     ClusterMap map() {
@@ -108,6 +121,11 @@ final class SimulatedCluster {
             waiting = true;
             if (random.nextBoolean()) {
                 copies.addAll(group.id() instanceof ShardId ? newcomers : List.of());
+                copiedData += group.id() instanceof ShardId shard
+                        ? (double) newcomers.size()
+                                / Planner.REPLICAS
+                                / map.rangeOf(shard).orElseThrow().parts()
+                        : 0;
                 report.addGroupsBuilder()
                         .setGroup(group.id().value())
                         .setIndex(group.votersIndex() + 1)
@@ -115,8 +133,30 @@ final class SimulatedCluster {
                                 group.wanted().stream().map(NodeId::toString).toList());
             }
         }
+        waiting |= splits && split(report);
         apply(MapCommand.newBuilder().setReport(report));
         return revised || waiting;
+    }
+
+    private boolean split(Report.Builder report) {
+        var busy = new HashSet<NodeId>();
+        for (Shard shard : map.shards()) {
+            Group group = map.group(shard.id()).orElseThrow();
+            if (Growth.shouldSplit(map, shard.id(), silent::contains)
+                    && busy.add(group.preferredLeader())
+                    && random.nextBoolean()) {
+                HashRange range = map.rangeOf(shard.id()).orElseThrow();
+                report.addSplitsBuilder()
+                        .setParent(shard.id().value())
+                        .setFirstHash(range.upperHalf().first())
+                        .getChildBuilder()
+                        .setGroup(shard.id().value() + (int) range.parts())
+                        .setIndex(group.votersIndex())
+                        .addAllNodes(
+                                group.voters().stream().map(NodeId::toString).toList());
+            }
+        }
+        return !busy.isEmpty();
     }
 
     SimulatedCluster settle() {

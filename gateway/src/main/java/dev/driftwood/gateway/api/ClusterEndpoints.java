@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** For operators: the cluster's state, where an object lives, and draining a node. */
+/** For operators: the cluster's state, where an object lives, splitting its shard, and draining a node. */
 public final class ClusterEndpoints {
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(4);
 
@@ -44,6 +44,7 @@ public final class ClusterEndpoints {
                 Endpoint.of("cluster", "GET", "/v1/cluster", _ -> Json.response(200, membership.status()))
                         .openTo(Audience.MONITORS),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> cluster.drain(call.variable())),
+                Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> cluster.split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> cluster.replicas(call.variable()))
                         .openTo(Audience.READERS));
     }
@@ -62,6 +63,19 @@ public final class ClusterEndpoints {
                 .toList();
         Optional<NodeId> leader = groups.askForLeader(shard, Deadline.after(ELECTION_WAIT));
         return Json.response(200, new Replicas(nodes, leader.map(NodeId::name).orElse(null)));
+    }
+
+    private Response split(String object) throws RequestFailure {
+        ShardId shard = maps.current().shardFor(ObjectName.parse(object).hash());
+        try {
+            groups.split(shard, Api.deadline());
+            return Json.response(202, Map.of("splitting", shard.toString()));
+        } catch (NotApplied e) {
+            throw ErrorCode.SERVICE_UNAVAILABLE.because("The split of " + shard + " has not begun: " + e.getMessage());
+        } catch (OutcomeUnknown e) {
+            throw ErrorCode.OUTCOME_UNKNOWN.because(
+                    "The split may have begun. Asking again may split a half of it too.");
+        }
     }
 
     private Response drain(String node) throws RequestFailure {

@@ -285,6 +285,25 @@ paths:
                   draining: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/objects/{name}/split:
+    post:
+      operationId: split
+      summary: Split the shard that a key belongs to. A cluster that grows does this by itself
+      parameters:
+        - {name: name, in: path, required: true, description: BUCKET/KEY, schema: {type: string}}
+      responses:
+        "202":
+          description: Begun. It is done when /v1/cluster counts one more shard
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [splitting]
+                properties:
+                  splitting: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/node/placement:
     put:
       operationId: use_placement

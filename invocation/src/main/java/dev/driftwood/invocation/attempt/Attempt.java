@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
@@ -41,9 +40,9 @@ public final class Attempt {
     }
 
     /** @param granted home's verdict on an acceptance or a retry */
-    public static Attempt begin(ShardId home, Verdict granted, Journey.Stop here) {
+    public static Attempt begin(Verdict granted, Journey.Stop here) {
         return new Attempt(
-                new InvocationNumber(home, granted.getEntry().getSequence()),
+                InvocationNumber.of(granted.getEntry()),
                 granted.getEntry().getRequest(),
                 History.replaying(granted.getIntentsList(), granted.getMark()),
                 Journey.begin(here, granted.getEntry().getRequest().getCode().getHash()));

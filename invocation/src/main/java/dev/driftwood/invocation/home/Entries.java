@@ -5,6 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
@@ -104,21 +106,38 @@ class Entries {
 
         /** Replaces an unfinished entry, and its history, with its ended form. */
         Entry end(Entry unfinished, Entry ended) {
-            long sequence = unfinished.getSequence();
-            for (int step = 0; step < unfinished.getIntents(); step++) {
-                table.delete(intentKey(sequence, step));
-            }
-            table.delete(key(UNFINISHED, sequence));
-            table.put(key(ENDED, sequence), ended.toByteString());
+            remove(unfinished);
+            table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
+            save(withMarkRaised(counters()));
+            return ended;
+        }
 
+        /** Lets go of the unfinished entries that a split gave to the other half. Its ended ones just expire here too. */
+        void narrow(HashRange range) {
+            for (Entry entry : unfinished()) {
+                if (!range.contains(KeyHash.of(entry.getRequest().getId()))) {
+                    remove(entry);
+                    table.delete(nameKey(entry.getRequest().getId()));
+                }
+            }
             Counters counters = counters();
+            save(withMarkRaised(counters).setSplits(counters.getSplits() + 1));
+        }
+
+        private void remove(Entry unfinished) {
+            for (int step = 0; step < unfinished.getIntents(); step++) {
+                table.delete(intentKey(unfinished.getSequence(), step));
+            }
+            table.delete(key(UNFINISHED, unfinished.getSequence()));
+        }
+
+        private Counters.Builder withMarkRaised(Counters counters) {
             long mark = counters.getMark();
             while (mark < counters.getNextSequence()
                     && table.get(key(UNFINISHED, mark)).isEmpty()) {
                 mark++;
             }
-            save(counters.toBuilder().setMark(mark));
-            return ended;
+            return counters.toBuilder().setMark(mark);
         }
 
         void enterPeriod(long period) {
@@ -131,12 +150,15 @@ class Entries {
             Counters counters = counters();
             int dropped = 0;
             while (dropped < atMost && counters.getOldest() + dropped < counters.getMark()) {
-                Entry entry = numbered(counters.getOldest() + dropped).orElseThrow();
-                if (!expired.test(entry)) {
-                    break;
+                // A number that was unfinished at a split may have gone with the other half.
+                Optional<Entry> entry = numbered(counters.getOldest() + dropped);
+                if (entry.isPresent()) {
+                    if (!expired.test(entry.get())) {
+                        break;
+                    }
+                    table.delete(key(ENDED, entry.get().getSequence()));
+                    table.delete(nameKey(entry.get().getRequest().getId()));
                 }
-                table.delete(key(ENDED, entry.getSequence()));
-                table.delete(nameKey(entry.getRequest().getId()));
                 dropped++;
             }
             save(counters.toBuilder().setOldest(counters.getOldest() + dropped));

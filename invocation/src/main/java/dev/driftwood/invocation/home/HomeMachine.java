@@ -20,7 +20,7 @@ public final class HomeMachine implements Machine {
 
     @Override
     public ByteString apply(ByteString command, Table state, Context context) {
-        return new Ledger(new Entries.Editor(state))
+        return new Ledger(context.group(), new Entries.Editor(state))
                 .apply(Entries.parse(Command.parser(), command))
                 .toByteString();
     }
@@ -30,5 +30,10 @@ public final class HomeMachine implements Machine {
         Verdict.Builder verdict = Verdict.newBuilder();
         new Entries(state).named(id.toStringUtf8()).ifPresent(verdict::setEntry);
         return verdict.build().toByteString();
+    }
+
+    @Override
+    public void narrow(Table state, Context context) {
+        new Entries.Editor(state).narrow(context.range());
     }
 }

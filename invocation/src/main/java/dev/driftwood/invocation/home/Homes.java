@@ -5,6 +5,8 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -31,19 +33,19 @@ public final class Homes {
         this.groups = groups;
     }
 
-    public Optional<Entry> find(ShardId home, String id) throws HomeUnreachable {
+    public Optional<Entry> find(String id) throws HomeUnreachable {
         try {
             ByteString query = ByteString.copyFromUtf8(id);
-            return entryOf(verdict(groups.query(home, HomeMachine.ID, query, Deadline.after(PATIENCE))));
+            return entryOf(verdict(groups.query(KeyHash.of(id), HomeMachine.ID, query, Deadline.after(PATIENCE))));
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
     }
 
     /** Granted if this very send was accepted. The verdict holds the id's entry either way. */
-    public Verdict accept(ShardId home, Request request, FirstStep first) throws HomeUnreachable {
+    public Verdict accept(Request request, FirstStep first) throws HomeUnreachable {
         var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
-        return commit(home, Command.newBuilder().setAccept(accept));
+        return commit(KeyHash.of(request.getId()), Command.newBuilder().setAccept(accept));
     }
 
     /** Granted if this intent is step {@code step} of the invocation's history. The verdict holds home's mark. */
@@ -102,7 +104,7 @@ public final class Homes {
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
     }
 
-    private Verdict commit(ShardId home, Command.Builder command) throws HomeUnreachable {
+    private Verdict commit(Recipient home, Command.Builder command) throws HomeUnreachable {
         ByteString bytes = command.build().toByteString();
         Deadline deadline = Deadline.after(PATIENCE);
         for (int proposal = 1; ; proposal++) {

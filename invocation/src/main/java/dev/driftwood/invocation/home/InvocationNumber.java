@@ -1,28 +1,44 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.WireNumber;
 import dev.driftwood.store.object.WriteId;
 
-/** Names an accepted invocation for ever. Its id does not, since a client may use an id again once it has expired. */
-public record InvocationNumber(ShardId home, long sequence) {
+/**
+ * Names an accepted invocation for ever. Its id does not, since a client may use an id again once it has expired.
+ *
+ * @param home the hash of its id, which leads to its entry however the shards split
+ * @param series the shard that accepted it, between two of that shard's splits
+ */
+public record InvocationNumber(KeyHash home, long series, long sequence) {
+    public static InvocationNumber of(Entry entry) {
+        return new InvocationNumber(KeyHash.of(entry.getRequest().getId()), entry.getSeries(), entry.getSequence());
+    }
+
     public static InvocationNumber of(WireNumber wire) {
-        return new InvocationNumber(new ShardId(wire.getHome()), wire.getSequence());
+        return new InvocationNumber(new KeyHash(wire.getHome()), wire.getSeries(), wire.getSequence());
+    }
+
+    static long seriesOf(GroupId shard, int splits) {
+        return (long) splits << Integer.SIZE | shard.value();
     }
 
     public WireNumber toWire() {
         return WireNumber.newBuilder()
                 .setHome(home.value())
+                .setSeries(series)
                 .setSequence(sequence)
                 .build();
     }
 
     public WriteId write(int step) {
-        return new WriteId(home.value(), sequence, step);
+        return new WriteId(series, sequence, step);
     }
 
     @Override
     public String toString() {
-        return home.value() + "#" + sequence;
+        return "%d.%d#%d".formatted((int) series, series >> Integer.SIZE, sequence);
     }
 }

@@ -1,7 +1,9 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -29,7 +31,7 @@ import java.util.Optional;
  *   <li><b>There is one history.</b> Home takes step n only when it holds exactly n steps, and a step holds every
  *       answer that could have differed. Functions are deterministic, so all attempts that are granted step n are in
  *       the same state, and about to make the same write. A rival that saw anything else stops here.
- *   <li><b>No write is sent before its step is granted,</b> and it is named (home, sequence, step). The object's shard
+ *   <li><b>No write is sent before its step is granted,</b> and it is named (series, sequence, step). The object's shard
  *       applies a name once and remembers the result, so every attempt that sends it learns the same result.
  *   <li><b>Only the last intent can be unsettled,</b> because each step carries the result of the write before it.
  *       Finishing is such a step, so a finished invocation has no write in the air.
@@ -37,6 +39,9 @@ import java.util.Optional;
  *       result lets the invocation fail. So a failure lists what was applied, and nothing can follow it.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every write below it is settled, so shards forget
  *       those writes and refuse them. Sequence numbers are never reused, not even when an id is.
+ *   <li><b>A split</b> gives each entry, with its history and its number, to the half that has its id. Each half then
+ *       begins a new series, and its mark speaks for that series alone. The old one has unfinished invocations in both
+ *       halves, so its mark never rises again, and shards keep its last few results for good.
  * </ol>
  *
  * No clock is part of this argument. Ages and periods only decide when to give up and when to forget.
@@ -48,9 +53,11 @@ final class Ledger {
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
+    private final GroupId shard;
     private final Entries.Editor entries;
 
-    Ledger(Entries.Editor entries) {
+    Ledger(GroupId shard, Entries.Editor entries) {
+        this.shard = shard;
         this.entries = entries;
     }
 
@@ -75,6 +82,7 @@ final class Ledger {
         Request request = accept.getRequest();
         Entry entry = entries.named(request.getId())
                 .orElseGet(() -> entries.add(Entry.newBuilder()
+                        .setSeries(seriesOf(entries.counters()))
                         .setRequest(request)
                         .setRequestDigest(Digests.ofRequest(request.getCode().getFunction(), request.getArguments()))
                         .setAttempts(1)));
@@ -117,7 +125,10 @@ final class Ledger {
         boolean isHistory = entries.intent(entry.getSequence(), intend.getStep())
                 .filter(intend.getIntent()::equals)
                 .isPresent();
-        return Verdict.newBuilder().setGranted(isHistory).setMark(mark()).build();
+        return Verdict.newBuilder()
+                .setGranted(isHistory)
+                .setMark(markFor(entry))
+                .build();
     }
 
     private Verdict finish(Command.Finish finish) {
@@ -180,6 +191,7 @@ final class Ledger {
 
     private Verdict end(Entry entry, long lastWriteVersion, Ending ending) {
         Entry.Builder ended = Entry.newBuilder()
+                .setSeries(entry.getSeries())
                 .setSequence(entry.getSequence())
                 .setRequest(entry.getRequest().toBuilder().clearArguments())
                 .setRequestDigest(entry.getRequestDigest())
@@ -212,11 +224,16 @@ final class Ledger {
         return Verdict.newBuilder()
                 .setGranted(granted)
                 .setEntry(entry)
-                .setMark(mark())
+                .setMark(markFor(entry))
                 .build();
     }
 
-    private long mark() {
-        return entries.counters().getMark();
+    private long markFor(Entry entry) {
+        Counters counters = entries.counters();
+        return entry.getSeries() == seriesOf(counters) ? counters.getMark() : 0;
+    }
+
+    private long seriesOf(Counters counters) {
+        return InvocationNumber.seriesOf(shard, counters.getSplits());
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
@@ -51,7 +52,7 @@ public final class Recovery {
         boolean admitRetry();
 
         /** Starts an attempt that first replays the history in the verdict. */
-        void start(ShardId home, Verdict granted);
+        void start(Verdict granted);
     }
 
     /** What recovery needs of its node, for all the homes there. */
@@ -63,7 +64,7 @@ public final class Recovery {
             Executor tasks,
             LongSupplier nanoTime) {}
 
-    private record State(long index, Counters counters, List<Entry> unfinished) {}
+    private record State(long index, HashRange range, Counters counters, List<Entry> unfinished) {}
 
     private interface Task {
         void run() throws HomeUnreachable;
@@ -74,7 +75,7 @@ public final class Recovery {
 
     private Map<Long, Watch> watches = new HashMap<>();
     private @Nullable State lastRead;
-    private long nextSequence;
+
     private long agedAt;
     private long period = -1;
     private long periodSeenAt;
@@ -85,19 +86,29 @@ public final class Recovery {
         agedAt = now();
     }
 
-    /** Notes that an attempt is alive, and returns whether it should go on. */
-    public synchronized boolean heardFrom(long sequence) {
-        Watch watch = watches.get(sequence);
+    /** Notes that an attempt is alive, if this is its home, and returns whether it should go on. */
+    public synchronized boolean heardFrom(InvocationNumber number) {
+        if (lastRead == null || !isHomeOf(number, lastRead.range())) {
+            return true;
+        }
+        Watch watch = watches.get(number.sequence());
         if (watch != null) {
             watch.heardAt = now();
         }
-        return watch != null || sequence >= nextSequence;
+        return watch != null || number.sequence() >= lastRead.counters().getNextSequence();
+    }
+
+    /** A shard that has never split does not know its range, but has accepted all its invocations itself. */
+    private boolean isHomeOf(InvocationNumber number, HashRange range) {
+        return range.equals(HashRange.ALL)
+                ? number.series() == InvocationNumber.seriesOf(home, 0)
+                : range.contains(number.home());
     }
 
     /** Notes that an attempt had to make room for others. That is no fault of the function's, so it does not count. */
-    public synchronized void heardEvicted(long sequence) {
-        Watch watch = watches.get(sequence);
-        if (watch != null) {
+    public synchronized void heardEvicted(InvocationNumber number) {
+        Watch watch = watches.get(number.sequence());
+        if (watch != null && lastRead != null && isHomeOf(number, lastRead.range())) {
             watch.wasEvicted = true;
         }
     }
@@ -118,7 +129,7 @@ public final class Recovery {
         if (lastRead == null || lastRead.index() != replica.context().index()) {
             lastRead = replica.read(HomeMachine.ID, (view, context) -> {
                 var entries = new Entries(view);
-                return new State(context.index(), entries.counters(), entries.unfinished());
+                return new State(context.index(), context.range(), entries.counters(), entries.unfinished());
             });
         }
         return lastRead;
@@ -132,7 +143,6 @@ public final class Recovery {
             current.put(entry.getSequence(), watch);
         }
         watches = current;
-        nextSequence = state.counters().getNextSequence();
     }
 
     private void consider(Entry entry) {
@@ -140,7 +150,7 @@ public final class Recovery {
         if (watch.isBeingHandled) {
             return;
         }
-        var number = new InvocationNumber(home, entry.getSequence());
+        var number = InvocationNumber.of(entry);
         int excused = Math.min(entry.getAttempts(), entry.getExcused() + (watch.wasEvicted ? 1 : 0));
         int attempts = entry.getAttempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
@@ -169,7 +179,7 @@ public final class Recovery {
         Verdict verdict = node.homes().retry(number, entry.getAttempts() + 1, excused);
         if (verdict.getGranted()) {
             LOG.info("Its attempt went quiet; starting attempt {}", entry.getAttempts() + 1);
-            node.runner().start(home, verdict);
+            node.runner().start(verdict);
         }
     }
 

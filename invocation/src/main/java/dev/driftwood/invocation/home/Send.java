@@ -1,7 +1,6 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
@@ -26,23 +25,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class Send {
     private final Homes homes;
-    private final ShardId home;
+
     private final Request request;
     private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
-    public Send(Homes homes, ShardId home, Request request) {
+    public Send(Homes homes, Request request) {
         this.homes = homes;
-        this.home = home;
+
         this.request = request;
     }
 
     public Request request() {
         return request;
-    }
-
-    public ShardId home() {
-        return home;
     }
 
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
@@ -52,7 +47,7 @@ public final class Send {
             Verdict answer = verdict();
             if (answer.getGranted()) {
                 return Acceptance.newBuilder()
-                        .setNumber(numberIn(answer).toWire())
+                        .setNumber(InvocationNumber.of(answer.getEntry()).toWire())
                         .setTookStep(carriedStep && answer.getTookStep())
                         .setMark(answer.getMark())
                         .build();
@@ -76,7 +71,8 @@ public final class Send {
         try {
             return accepted.isEmpty()
                     ? accepted
-                    : Optional.of(homes.retry(numberIn(accepted.get()), 2, 0)).filter(Send::isRunnable);
+                    : Optional.of(homes.retry(InvocationNumber.of(accepted.get().getEntry()), 2, 0))
+                            .filter(Send::isRunnable);
         } catch (HomeUnreachable _) {
             return Optional.empty();
         }
@@ -115,15 +111,11 @@ public final class Send {
             return false;
         }
         try {
-            verdict.complete(homes.accept(home, request, first));
+            verdict.complete(homes.accept(request, first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
         return true;
-    }
-
-    private InvocationNumber numberIn(Verdict granted) {
-        return new InvocationNumber(home, granted.getEntry().getSequence());
     }
 
     private static boolean isRunnable(Verdict verdict) {

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.InvalidModuleException;
@@ -86,8 +85,8 @@ public final class Host implements Recovery.Runner {
     }
 
     @Override
-    public void start(ShardId home, Verdict granted) {
-        run(Attempt.begin(home, granted, here), granted.getEntry().getAttempts() == 1);
+    public void start(Verdict granted) {
+        run(Attempt.begin(granted, here), granted.getEntry().getAttempts() == 1);
     }
 
     /** Starts the first attempt of a send that is not accepted yet. */

@@ -5,6 +5,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.wire.Numbers;
 import dev.driftwood.invocation.wire.WireNumber;
@@ -45,16 +46,14 @@ public final class LocalHomes {
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();
         for (WireNumber number : report.getNumbersList()) {
-            Recovery recovery = recoveries.get(new ShardId(number.getHome()));
-            if (recovery != null && !recovery.heardFrom(number.getSequence())) {
-                over.addNumbers(number);
+            for (Recovery recovery : recoveries.values()) {
+                if (!recovery.heardFrom(InvocationNumber.of(number))) {
+                    over.addNumbers(number);
+                }
             }
         }
         for (WireNumber number : report.getEvictedList()) {
-            Recovery recovery = recoveries.get(new ShardId(number.getHome()));
-            if (recovery != null) {
-                recovery.heardEvicted(number.getSequence());
-            }
+            recoveries.values().forEach(recovery -> recovery.heardEvicted(InvocationNumber.of(number)));
         }
         return over.build();
     }

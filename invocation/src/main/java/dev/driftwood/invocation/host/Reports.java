@@ -2,6 +2,7 @@ package dev.driftwood.invocation.host;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
@@ -66,6 +67,7 @@ public final class Reports {
     /** Call this a few times a second. It never waits. */
     public void send() {
         visits.forEach(this::noteIfDue);
+
         Map<NodeId, Numbers.Builder> reports = new HashMap<>();
         drain(due, reports, Numbers.Builder::addNumbers);
         drain(evicted, reports, Numbers.Builder::addEvicted);
@@ -76,9 +78,10 @@ public final class Reports {
             Set<InvocationNumber> news,
             Map<NodeId, Numbers.Builder> reports,
             BiConsumer<Numbers.Builder, WireNumber> add) {
+        ClusterMap map = maps.current();
         for (InvocationNumber number : news.toArray(InvocationNumber[]::new)) {
             news.remove(number);
-            for (NodeId holder : maps.current().holders(number.home())) {
+            for (NodeId holder : map.holders(map.shardFor(number.home()))) {
                 add.accept(reports.computeIfAbsent(holder, _ -> Numbers.newBuilder()), number.toWire());
             }
         }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
@@ -111,6 +110,6 @@ class SharedPrefixTest {
     private static Attempt attempt(Intent... recorded) {
         var granted = Verdict.newBuilder().addAllIntents(List.of(recorded));
         granted.getEntryBuilder().getRequestBuilder().setGateway(SELF.toString());
-        return Attempt.begin(new ShardId(1), granted.build(), new Journey.Stop("s0", new Habits()));
+        return Attempt.begin(granted.build(), new Journey.Stop("s0", new Habits()));
     }
 }

@@ -3,17 +3,22 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The parts of forgetting, which take too long for the simulator to reach. */
 class LedgerTest {
     private final MemoryTable table = new MemoryTable();
-    private final Ledger ledger = new Ledger(new Entries.Editor(table));
+    private final Ledger ledger = new Ledger(new ShardId(1), new Entries.Editor(table));
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {
@@ -59,6 +64,25 @@ class LedgerTest {
         assertThat(expire(Ledger.PERIODS_KEPT)).isTrue();
         assertThat(expire(Ledger.PERIODS_KEPT)).isTrue();
         assertThat(expire(Ledger.PERIODS_KEPT)).isFalse();
+        assertThat(table.size()).isOne();
+    }
+
+    @Test
+    void aHalfExpiresPastTheNumbersThatWentWithTheOther() {
+        List<Entry> accepted = IntStream.range(0, 20)
+                .mapToObj(i -> accept("id-" + i, i).getEntry())
+                .toList();
+        accepted.stream().limit(10).forEach(entry -> finish(entry.getSequence(), 0));
+
+        new Entries.Editor(table).narrow(HashRange.ALL.lowerHalf());
+        for (Entry entry : accepted.subList(10, 20)) {
+            boolean stayed = HashRange.ALL
+                    .lowerHalf()
+                    .contains(InvocationNumber.of(entry).home());
+            assertThat(finish(entry.getSequence(), 0).getGranted()).isEqualTo(stayed);
+        }
+        expire(Ledger.PERIODS_KEPT);
+
         assertThat(table.size()).isOne();
     }
 

@@ -2,7 +2,6 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.placement.Forecast;
@@ -68,7 +67,7 @@ class WorkerPoolTest {
 
     private static Attempt attempt(Duration expected) {
         var habits = new Habits();
-        Attempt attempt = Attempt.begin(new ShardId(1), Verdict.getDefaultInstance(), new Journey.Stop("node", habits));
+        Attempt attempt = Attempt.begin(Verdict.getDefaultInstance(), new Journey.Stop("node", habits));
         habits.learn(attempt.journey().code(), attempt.journey().leg(), new Forecast(0, expected.toNanos()));
         return attempt;
     }

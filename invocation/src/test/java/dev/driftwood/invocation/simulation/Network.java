@@ -2,10 +2,16 @@ package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 
@@ -19,15 +25,42 @@ final class Network {
     private final Timeline time;
     private final Random random;
     private final Map<ShardId, Long> downUntil = new HashMap<>();
+    private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
     private double lossRate;
 
     Network(Timeline time, Random random) {
         this.time = time;
         this.random = random;
+        long width = Long.divideUnsigned(-1L, SHARDS);
+        for (int i = 0; i < SHARDS; i++) {
+            long first = Long.MIN_VALUE + i * width;
+            ranges.put(new ShardId(i + 1), new HashRange(first, i + 1 < SHARDS ? first + width - 1 : Long.MAX_VALUE));
+        }
     }
 
-    static ShardId shardOf(String key) {
-        return new ShardId(1 + Math.floorMod(key.hashCode(), SHARDS));
+    List<ShardId> shards() {
+        return List.copyOf(ranges.keySet());
+    }
+
+    HashRange rangeOf(ShardId shard) {
+        return Objects.requireNonNull(ranges.get(shard));
+    }
+
+    ShardId shardOf(Recipient to) {
+        return to instanceof KeyHash hash
+                ? shards().stream()
+                        .filter(shard -> rangeOf(shard).contains(hash))
+                        .findAny()
+                        .orElseThrow()
+                : (ShardId) to;
+    }
+
+    /** Returns the shard that has the upper half. Calls that are on their way follow their keys. */
+    ShardId split(ShardId parent) {
+        var child = new ShardId(ranges.size() + 1);
+        ranges.put(child, rangeOf(parent).upperHalf());
+        ranges.put(parent, rangeOf(parent).lowerHalf());
+        return child;
     }
 
     void loseCalls(double rate) {
@@ -42,7 +75,7 @@ final class Network {
         return downUntil.getOrDefault(shard, 0L) <= time.now();
     }
 
-    <T> T change(ShardId shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
+    <T> T change(Recipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
         reach(shard);
         if (loses()) {
             if (random.nextBoolean()) {
@@ -58,17 +91,17 @@ final class Network {
         return result;
     }
 
-    <T> T ask(ShardId shard, Supplier<T> read) throws NotApplied {
+    <T> T ask(Recipient shard, Supplier<T> read) throws NotApplied {
         reach(shard);
         T result = read.get();
         time.sleep(latency());
         return result;
     }
 
-    private void reach(ShardId shard) throws NotApplied {
+    private void reach(Recipient shard) throws NotApplied {
         time.sleep(latency());
         long giveUpAt = time.now() + PATIENCE.toNanos();
-        while (!isUp(shard)) {
+        while (!isUp(shardOf(shard))) {
             if (time.now() >= giveUpAt) {
                 throw new NotApplied(shard + " has no majority");
             }

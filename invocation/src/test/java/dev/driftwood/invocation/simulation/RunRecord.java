@@ -66,6 +66,11 @@ final class RunRecord {
         }
     }
 
+    boolean hasEnded(String id) {
+        Invocation invocation = invocations.get(id);
+        return invocation != null && invocation.ended != null;
+    }
+
     boolean hasUnfinished() {
         return invocations.values().stream().anyMatch(invocation -> invocation.ended == null);
     }

@@ -19,9 +19,11 @@ import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class SimulatedHomes implements GroupCalls {
     private final Machine machine = new HomeMachine();
     private final Map<GroupId, MemoryTable> tables = new HashMap<>();
     private final Map<GroupId, Long> applied = new HashMap<>();
+    private final Map<GroupId, HashRange> ranges = new HashMap<>();
     private final Network network;
     private final Sabotage sabotage;
     private final Consumer<Entry> committed;
@@ -44,8 +47,17 @@ final class SimulatedHomes implements GroupCalls {
     @Override
     public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
-        var group = (ShardId) to;
-        return network.change(group, () -> apply(group, command));
+
+        return network.change(to, () -> apply(network.shardOf(to), command));
+    }
+
+    void split(ShardId parent, ShardId child) {
+        tables.put(child, table(parent).copy());
+        for (ShardId half : List.of(parent, child)) {
+            ranges.put(half, network.rangeOf(half));
+            applied.merge(half, 1L, Long::sum);
+            machine.narrow(table(half), context(half));
+        }
     }
 
     private ByteString apply(GroupId group, ByteString command) {
@@ -54,6 +66,13 @@ final class SimulatedHomes implements GroupCalls {
             Verdict verdict = Verdict.parseFrom(machine.apply(command, table(group), context(group)));
             if (verdict.hasEntry()) {
                 committed.accept(verdict.getEntry());
+            }
+            if (sabotage == Sabotage.RAISE_THE_MARK_OF_A_SPLIT_SERIES) {
+                ByteString counters =
+                        table(group).get(ByteString.copyFromUtf8("c")).orElse(ByteString.EMPTY);
+                verdict = verdict.toBuilder()
+                        .setMark(Counters.parseFrom(counters).getMark())
+                        .build();
             }
             boolean cheats = sabotage == Sabotage.GRANT_EVERY_INTENT
                     && Command.parseFrom(command).hasIntend();
@@ -68,8 +87,8 @@ final class SimulatedHomes implements GroupCalls {
 
     @Override
     public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
-        var group = (ShardId) to;
-        return network.ask(group, () -> machine.query(query, table(group), context(group)));
+
+        return network.ask(to, () -> machine.query(query, table(network.shardOf(to)), context(network.shardOf(to))));
     }
 
     /** What a replica would show now. It may be kept, to stand for one that lags. */
@@ -94,6 +113,7 @@ final class SimulatedHomes implements GroupCalls {
     }
 
     private Context context(GroupId group) {
-        return new Context(group, applied.getOrDefault(group, 0L), Roster.UNKNOWN, HashRange.ALL);
+        return new Context(
+                group, applied.getOrDefault(group, 0L), Roster.UNKNOWN, ranges.getOrDefault(group, HashRange.ALL));
     }
 }

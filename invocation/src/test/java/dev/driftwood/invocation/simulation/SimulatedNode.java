@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
@@ -71,16 +73,16 @@ final class SimulatedNode implements Recovery.Runner {
 
     /** Half of all sends start before they are accepted, and their gateway's patience is left to chance. */
     void send(Request request) {
-        var send = new Send(homes, Network.shardOf(request.getId()), request);
+        var send = new Send(homes, request);
         sends.put(request.getSeed(), send);
         world.time.spawn(life, () -> {
             try {
                 if (world.random.nextBoolean()) {
-                    send.acceptFirst().ifPresent(granted -> start(send.home(), granted));
+                    send.acceptFirst().ifPresent(this::start);
                 } else {
                     begin(Attempt.beginEarly(request, here));
                     world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
-                    send.acceptForAnotherAttempt().ifPresent(granted -> start(send.home(), granted));
+                    send.acceptForAnotherAttempt().ifPresent(this::start);
                     awaitHome(send);
                     if (!send.isAwaitingHome()) {
                         var _ = send.verdict();
@@ -126,8 +128,12 @@ final class SimulatedNode implements Recovery.Runner {
     void reportTo(SimulatedNode holder) {
         for (Attempt attempt : attempts) {
             if (attempt.isAccepted()) {
-                var _ = holder.recovery(attempt.number().home())
-                        .heardFrom(attempt.number().sequence());
+                for (ShardId home : world.network.shards()) {
+                    boolean goesOn = holder.recovery(home).heardFrom(attempt.number());
+                    assertThat(goesOn || world.record.hasEnded(attempt.id()))
+                            .as("only the attempts of an ended invocation are stopped")
+                            .isTrue();
+                }
             } else if (holder == this) {
                 world.time.spawn(
                         life,
@@ -145,8 +151,8 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     @Override
-    public void start(ShardId home, Verdict granted) {
-        begin(Attempt.begin(home, granted, here));
+    public void start(Verdict granted) {
+        begin(Attempt.begin(granted, here));
     }
 
     private void begin(Attempt attempt) {

@@ -54,6 +54,12 @@ final class SimulatedStore implements ObjectCalls {
         return versions.merge(key, 1L, Long::sum);
     }
 
+    void split(ShardId parent, ShardId child) {
+        if (sabotage != Sabotage.LEAVE_APPLIED_WRITES_BEHIND) {
+            memories.put(child, memories.getOrDefault(parent, new MemoryTable()).copy());
+        }
+    }
+
     void collectReplacedVersions() {
         oldestKept.putAll(versions);
     }
@@ -110,12 +116,12 @@ final class SimulatedStore implements ObjectCalls {
     private MemoryTable memory(ObjectName name) {
         return sabotage == Sabotage.FORGET_APPLIED_WRITES
                 ? new MemoryTable()
-                : memories.computeIfAbsent(Network.shardOf(name.toString()), _ -> new MemoryTable());
+                : memories.computeIfAbsent(network.shardOf(name.hash()), _ -> new MemoryTable());
     }
 
     private <T> T ask(ObjectName name, Supplier<T> read) {
         try {
-            return network.ask(Network.shardOf(name.toString()), read);
+            return network.ask(name.hash(), read);
         } catch (NotApplied e) {
             throw new StoreException.Unavailable("unreachable", e);
         }
@@ -123,7 +129,7 @@ final class SimulatedStore implements ObjectCalls {
 
     private WriteResult change(ObjectName name, Supplier<WriteResult> apply) {
         try {
-            return network.change(Network.shardOf(name.toString()), apply);
+            return network.change(name.hash(), apply);
         } catch (NotApplied e) {
             throw new StoreException.Unavailable("unreachable", e);
         } catch (OutcomeUnknown e) {

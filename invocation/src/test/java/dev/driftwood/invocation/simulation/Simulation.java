@@ -15,6 +15,8 @@ final class Simulation {
     static final int NODES = 3;
 
     private static final int INVOCATIONS = 8;
+    private static final int MOST_SPLITS = 6;
+    private static final Duration LONGEST_FREEZE = Duration.ofSeconds(2);
     private static final Duration STORM = Duration.ofSeconds(12);
     private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(35);
     private static final Duration END_OF_TIME = Duration.ofMinutes(3);
@@ -29,7 +31,7 @@ final class Simulation {
     final SimulatedNode[] nodes = new SimulatedNode[NODES];
 
     private final Sabotage sabotage;
-    private final int[] leaders = new int[Network.SHARDS];
+    private final int[] leaders = new int[Network.SHARDS + MOST_SPLITS];
     private final double crashRate;
     private long calmSince = STORM.toNanos();
 
@@ -41,6 +43,14 @@ final class Simulation {
         record = new RunRecord(time, store);
         homes = new SimulatedHomes(network, sabotage, record::committed);
         crashRate = random.nextDouble(0.1);
+    }
+
+    /** Adds splits to the storm. */
+    Simulation withSplits() {
+        for (int splits = 1 + random.nextInt(MOST_SPLITS); splits > 0; splits--) {
+            time.after(network.upTo(STORM), this::split);
+        }
+        return this;
     }
 
     /** Throws if a promise is broken. Returns how each accepted invocation ended. */
@@ -97,13 +107,29 @@ final class Simulation {
                         time.now() + network.upTo(LONGEST_OUTAGE).toNanos();
             case 2 -> {
                 Duration outage = network.upTo(LONGEST_OUTAGE);
-                network.takeDown(new ShardId(1 + random.nextInt(Network.SHARDS)), outage);
+                network.takeDown(anyShard(), outage);
                 calmSince = Math.max(calmSince, time.now() + outage.toNanos());
             }
             case 3 -> store.collectReplacedVersions();
-            case 4 -> leaders[random.nextInt(Network.SHARDS)] = node;
+            case 4 -> leaders[anyShard().value() - 1] = node;
             default -> ScriptedFunction.KEYS.forEach(store::overwrite);
         }
+    }
+
+    /** A split is no excuse for a late answer, so the calm does not wait for it. */
+    private void split() {
+        ShardId parent = anyShard();
+        if (network.isUp(parent)) {
+            ShardId child = network.split(parent);
+            store.split(parent, child);
+            homes.split(parent, child);
+            Duration freeze = network.upTo(LONGEST_FREEZE);
+            List.of(parent, child).forEach(half -> network.takeDown(half, freeze));
+        }
+    }
+
+    private ShardId anyShard() {
+        return new ShardId(1 + random.nextInt(network.shards().size()));
     }
 
     private void restart(int node) {
@@ -121,7 +147,7 @@ final class Simulation {
             awake.stream().filter(_ -> !network.loses()).forEach(node::reportTo);
         }
         if (sabotage != Sabotage.NEVER_RECOVER) {
-            for (int shard = 0; shard < Network.SHARDS; shard++) {
+            for (int shard = 0; shard < network.shards().size(); shard++) {
                 review(shard);
             }
         }

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeat a seed with {@code -Dsimulation.first=SEED -Dsimulation.seeds=1}, or search further with more seeds. */
 class SimulationTest {
@@ -19,20 +20,24 @@ class SimulationTest {
     private static final long FIRST = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", USUAL_SEEDS);
 
-    @Test
-    void everyPromiseHoldsWhateverFails() {
-        Map<String, Long> endings = LongStream.range(FIRST, FIRST + SEEDS)
+    @ParameterizedTest(name = "with splits: {0}")
+    @ValueSource(booleans = {false, true})
+    void everyPromiseHoldsWhateverFails(boolean splits) {
+        long seeds = splits ? Math.ceilDiv(SEEDS, 4) : SEEDS;
+        Map<String, Long> endings = LongStream.range(FIRST, FIRST + seeds)
                 .parallel()
                 .boxed()
-                .flatMap(seed -> run(seed, Sabotage.NONE).stream())
+                .flatMap(seed -> run(seed, Sabotage.NONE, splits).stream())
                 .collect(groupingBy(SimulationTest::classify, counting()));
         System.out.println(endings);
 
-        if (SEEDS >= USUAL_SEEDS) {
+        if (seeds >= USUAL_SEEDS) {
             assertThat(endings)
                     .as("the storms reach every way of ending")
                     .containsKeys("succeeded", "recovered", "trap", "timed_out", "replay_diverged", "version_gone")
                     .containsKeys("timed_out after writing", "too_many_attempts");
+        }
+        if (SEEDS >= USUAL_SEEDS) {
             long succeeded = endings.getOrDefault("succeeded", 0L) + endings.getOrDefault("recovered", 0L);
             assertThat(succeeded)
                     .as("failing everything is no way to pass")
@@ -61,8 +66,13 @@ class SimulationTest {
     }
 
     private static List<Entry> run(long seed, Sabotage sabotage) {
+        return run(seed, sabotage, sabotage.needsSplits());
+    }
+
+    private static List<Entry> run(long seed, Sabotage sabotage, boolean splits) {
         try {
-            return new Simulation(seed, sabotage).run();
+            var simulation = new Simulation(seed, sabotage);
+            return (splits ? simulation.withSplits() : simulation).run();
         } catch (AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }

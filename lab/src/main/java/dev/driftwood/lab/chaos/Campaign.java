@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 
 /** Load and faults against a new cluster on this host, and then the checks. The history and the nodes' logs stay. */
 public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kinds) {
@@ -39,15 +40,23 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     }
 
     public Report run() {
+        return run(
+                Stage.mayHaveDisks(),
+                (stage, workload) -> new Nemesis(stage, workload::awaitAWrite, recording.progress())
+                        .run(kinds, recording.seed(), recording.length()));
+    }
+
+    /** With {@code plot} in place of the faults. */
+    public Report run(boolean ownDisks, BiConsumer<Stage, Workload> plot) {
         try (LineFile<Event> history = recording.newHistory();
                 var faults = new LineFile<Fault>(recording.dir().resolve(History.FAULTS_FILE));
                 var cluster = LocalCluster.create(recording.dir().resolve("cluster"), spec)) {
             var clients = new Clients(history::add);
-            try (var stage = new Stage(cluster, clients, history, faults, recording.progress())) {
+            try (var stage = new Stage(cluster, ownDisks, clients, history, faults, recording.progress())) {
                 recording.progress().accept("starting " + cluster.nodes().size() + " nodes");
                 stage.open();
                 Workload workload = recording.prepare(clients);
-                play(stage, workload);
+                play(stage, workload, plot);
                 recording.audit(workload, history);
                 stage.supervise();
             }
@@ -56,12 +65,11 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         return Report.on(recording.dir());
     }
 
-    private void play(Stage stage, Workload workload) {
+    private void play(Stage stage, Workload workload, BiConsumer<Stage, Workload> plot) {
         var over = new AtomicBoolean();
         Runnable faults = () -> {
             try {
-                new Nemesis(stage, workload::awaitAWrite, recording.progress())
-                        .run(kinds, recording.seed(), recording.length());
+                plot.accept(stage, workload);
                 recording.progress().accept("the faults are over");
                 stage.recover();
             } finally {

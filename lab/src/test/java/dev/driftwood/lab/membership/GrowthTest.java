@@ -28,7 +28,8 @@ class GrowthTest {
             }
             var operator = new Operator(cluster.start().node("s1"));
             ClusterStatus grown = operator.awaitSettledOn("s0", "s1", "s2", "s3");
-            assertThat(grown.nodes()).allMatch(node -> node.leaders() == 1);
+            assertThat(grown.shards()).as("the founder's four have split twice").isEqualTo(16);
+            assertThat(grown.nodes()).allMatch(node -> node.leaders() == 4);
 
             founder.pause();
             operator.awaitStatus(

@@ -2,7 +2,6 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
@@ -12,6 +11,7 @@ import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Batch;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.identity.NodeId;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,7 +59,7 @@ final class Applier extends BaseStateMachine {
     static final class Proposed implements Message {
         private final org.apache.ratis.thirdparty.com.google.protobuf.ByteString content;
         volatile boolean reachedLog;
-        volatile List<ByteString> results = List.of();
+        volatile List<Reply> results = List.of();
 
         Proposed(Batch batch) {
             content = unsafeWrap(batch.toByteArray());
@@ -138,7 +138,7 @@ final class Applier extends BaseStateMachine {
         appliedBytes = appliedBytes() + data.size();
         apply(entry, () -> {
             var commands = Batch.parseFrom(data.asReadOnlyByteBuffer()).getCommandsList();
-            List<ByteString> results = state.apply(entry.getTerm(), entry.getIndex(), commands, host.machines());
+            List<Reply> results = state.apply(entry.getTerm(), entry.getIndex(), commands, host.machines());
             if (transaction.getStateMachineContext() instanceof Proposed proposed) {
                 proposed.results = results;
             }

@@ -3,7 +3,6 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupFailure;
@@ -16,6 +15,7 @@ import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
 import dev.driftwood.cluster.consensus.wire.SnapshotReceipt;
@@ -254,7 +254,7 @@ public final class Raft implements AutoCloseable {
      * Appends one entry. The commands' results, or a {@link GroupFailure}, follow on one of Ratis's threads, once the
      * entry is applied or this replica stops leading.
      */
-    public CompletableFuture<List<ByteString>> commit(Batch batch) {
+    public CompletableFuture<List<Reply>> commit(Batch batch) {
         var proposed = new Applier.Proposed(batch);
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(client)

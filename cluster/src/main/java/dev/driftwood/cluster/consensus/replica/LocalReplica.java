@@ -1,20 +1,22 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Status;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.identity.NodeId;
@@ -115,6 +117,15 @@ public final class LocalReplica implements Replica {
         return raft.lag();
     }
 
+    @Override
+    public List<Split> splits() {
+        return lineage().splits();
+    }
+
+    public Lineage lineage() {
+        return state.lineage();
+    }
+
     public Applied applied() {
         return state.applied();
     }
@@ -125,7 +136,7 @@ public final class LocalReplica implements Replica {
     }
 
     /** Commits a command, if this replica leads. */
-    public ByteString propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+    public Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         return proposer.propose(command, deadline);
     }
 
@@ -136,6 +147,10 @@ public final class LocalReplica implements Replica {
 
     boolean handOver(NodeId successor) {
         return proposer.betweenEntries(() -> raft.handOver(successor));
+    }
+
+    State state() {
+        return state;
     }
 
     Raft raft() {
@@ -164,7 +179,7 @@ public final class LocalReplica implements Replica {
         state.close();
     }
 
-    private CompletableFuture<List<ByteString>> commit(Batch batch) {
+    private CompletableFuture<List<Reply>> commit(Batch batch) {
         if (!host.witnesses().isVouchedFor()) {
             host.witnesses().reportSoon();
             return CompletableFuture.failedFuture(

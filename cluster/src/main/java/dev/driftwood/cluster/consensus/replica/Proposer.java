@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,10 +36,10 @@ final class Proposer {
     @FunctionalInterface
     interface Log {
         /** Does not block. It fails with {@link NotApplied} if the entry will never be in a log. */
-        CompletableFuture<List<ByteString>> commit(Batch batch);
+        CompletableFuture<List<Reply>> commit(Batch batch);
     }
 
-    private record Waiting(Command command, CompletableFuture<ByteString> result) {
+    private record Waiting(Command command, CompletableFuture<Reply> result) {
         int bytes() {
             return command.getBody().size() + COMMAND_OVERHEAD_BYTES;
         }
@@ -64,7 +64,7 @@ final class Proposer {
         this.gap = gap;
     }
 
-    ByteString propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+    Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         var waiting = new Waiting(command, new CompletableFuture<>());
         if (enqueue(waiting)) {
             if (nextEntry.hasPassed() && !turn.hasQueuedThreads() && turn.tryAcquire()) {
@@ -96,7 +96,7 @@ final class Proposer {
         }
     }
 
-    private static ByteString resultOf(CompletableFuture<ByteString> done) throws NotApplied, OutcomeUnknown {
+    private static Reply resultOf(CompletableFuture<Reply> done) throws NotApplied, OutcomeUnknown {
         if (!done.isCompletedExceptionally()) {
             return done.resultNow();
         }

@@ -38,6 +38,8 @@ record Reconciler(Host host, LocalReplica replica, Group plan) {
         boolean done = successor.isPresent()
                 ? handOver(successor.get())
                 : Move.next(roster, plan, host.liveness()::isSuspect)
+                        // A child is founded by the voters of the moment that its parent froze.
+                        .filter(_ -> !replica.lineage().isFrozen())
                         .map(move -> make(move, roster))
                         .orElse(true);
         if (!done) {

@@ -18,7 +18,7 @@ import java.util.Optional;
  * <pre>
  * groups/7/UUID/...    the log, term and vote: see LogFolder
  * groups/7/state/      the database
- * groups/7/incoming/   a leader's state, while it arrives
+ * groups/7/incoming/   a leader's state, or a splitting parent's, while it arrives
  * groups/7/arrived/    a leader's whole state, which is to replace the log and the database
  * groups/7/removed     there is no replica: the log and the database are rubbish
  * groups/7/past        the Progress at which a replica was last removed
@@ -89,6 +89,8 @@ record ReplicaFolder(GroupId group, Path path) {
             SealedFile.syncFolder(path);
         }
         FileTree.delete(incoming());
+        // Where RocksDB builds a checkpoint.
+        FileTree.delete(path.resolve("incoming.tmp"));
     }
 
     private Path arrived() {

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.consensus.wire.Applied;
@@ -10,6 +11,7 @@ import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.consensus.witness.Promises;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,15 +93,35 @@ public final class Replicas implements AutoCloseable {
         }
     }
 
-    /** The founders, if this member is one and has not been removed since. */
+    /**
+     * Who votes until the replica's log says otherwise, if this member is one of them and has not been removed since. With
+     * them, a founder that has slept since the group began can vote. Neither source knows of a child that is still being born.
+     */
     List<NodeId> founders(ReplicaFolder folder) throws IOException {
         List<NodeId> founders = host.maps()
                 .current()
                 .group(folder.group())
-                .filter(group -> group.votersIndex() == 0)
                 .map(Group::voters)
+                .or(() -> unmappedSplits()
+                        .filter(split -> split.child().equals(folder.group()))
+                        .findAny()
+                        .map(split -> List.copyOf(split.founders().voters())))
                 .orElse(List.of());
         return founders.contains(host.self()) && folder.past().isEmpty() ? founders : List.of();
+    }
+
+    /** The complete splits that this node took part in, and that its map has not heard of. */
+    Stream<Split> unmappedSplits() {
+        ClusterMap map = host.maps().current();
+        return all().stream()
+                .flatMap(replica -> replica.splits().stream())
+                .filter(split -> split.founders().names(host.self())
+                        && map.group(split.child()).isEmpty());
+    }
+
+    /** Whether this member once deleted a replica of the group. */
+    boolean hasLeft(GroupId group) throws IOException {
+        return folder(group).past().isPresent();
     }
 
     /** Closes a replica and opens it again. Its log is read afresh, and may turn out to have rotted. */

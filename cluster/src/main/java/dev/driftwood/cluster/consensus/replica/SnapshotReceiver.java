@@ -4,9 +4,13 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.state.FileTree;
 import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last. */
@@ -46,6 +50,20 @@ final class SnapshotReceiver implements AutoCloseable {
             complete = true;
         }
         return complete;
+    }
+
+    /** Takes the state from the frozen parent on this node instead. Returns its entry, if it is now whole and synced. */
+    synchronized Optional<LogPosition> seedFrom(State parent, ShardId child) throws IOException, NotApplied {
+        if (closed || complete) {
+            return Optional.empty();
+        }
+        discard();
+        Optional<Applied> seed = parent.seed(child, folder.incoming(), host.machines());
+        complete = seed.isPresent();
+        if (!complete) {
+            discard();
+        }
+        return seed.map(entry -> new LogPosition(entry.getTerm(), entry.getIndex()));
     }
 
     /** Forgets the transfer, whole or not. */

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.state.Damaged;
@@ -102,6 +103,13 @@ public final class Upkeep implements AutoCloseable {
         }
     }
 
+    /** Writes wait while a shard splits, so its next step does not wait for the next turn. */
+    public void noticeSplit(Replica replica) {
+        if (replica instanceof LocalReplica local && local.lineage().isFrozen()) {
+            wakeUp.release();
+        }
+    }
+
     @Override
     public void close() {
         stop();
@@ -152,6 +160,7 @@ public final class Upkeep implements AutoCloseable {
                 .filter(group ->
                         group.wanted().contains(host.self()) || group.voters().contains(host.self()))
                 .forEach(group -> expected.add(group.id()));
+        replicas.unmappedSplits().forEach(split -> expected.add(split.child()));
         for (GroupId group : expected) {
             if (!stopping && replicas.get(group).isEmpty()) {
                 replicas.create(group);
@@ -166,6 +175,9 @@ public final class Upkeep implements AutoCloseable {
             if (!full) {
                 replica.compaction().runIfDue();
             }
+            replica.lineage()
+                    .pending()
+                    .ifPresent(split -> errand(split.child(), new Birth(host, replicas, replica, split)::run));
             map.group(replica.group()).ifPresent(plan -> steer(replica, plan));
         }
     }

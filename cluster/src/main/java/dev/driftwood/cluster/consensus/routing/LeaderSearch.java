@@ -36,9 +36,20 @@ final class LeaderSearch {
     /** A leader that a replica named and the map does not. */
     private volatile Set<NodeId> rumoured = Set.of();
 
+    /** Who founded the group, if a redirect has named it. They stand in for a map that has not heard of it. */
+    private volatile List<NodeId> founders = List.of();
+
     LeaderSearch(Host host, GroupId group) {
         this.host = host;
         this.group = group;
+    }
+
+    void foundedBy(Set<NodeId> nodes) {
+        founders = List.copyOf(nodes);
+    }
+
+    List<NodeId> voters() {
+        return host.maps().current().group(group).map(Group::voters).orElse(founders);
     }
 
     Optional<NodeId> lastKnown() {
@@ -59,7 +70,7 @@ final class LeaderSearch {
             return lastKnown();
         }
         List<NodeId> hosts =
-                host.maps().current().group(group).map(Group::hosts).orElse(List.of());
+                host.maps().current().group(group).map(Group::hosts).orElse(founders);
         var candidates = new HashSet<>(hosts);
         candidates.addAll(rumoured);
         Poll.of(candidates, node -> ask(node, hosts)).await(_ -> lastKnown().isPresent(), Deadline.after(SEARCH_TIME));

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.routing;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Machine;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -14,6 +15,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,12 @@ public record RequestService(Host host, Replicas replicas) {
 
     private Reply propose(Request request, Deadline deadline) throws Refused {
         LocalReplica replica = replica(request);
+        Optional<Reply> turnedAway = replica.lineage()
+                .turnAway(request.getCommand())
+                .filter(reply -> !reply.getFrozen() || replica.isLeader());
+        if (turnedAway.isPresent()) {
+            return turnedAway.get();
+        }
         if (!replica.isLeader()) {
             throw new Refused(host.self().name() + " does not lead it");
         }
@@ -45,9 +53,7 @@ public record RequestService(Host host, Replicas replicas) {
                     .build();
         }
         try {
-            return Reply.newBuilder()
-                    .setResult(replica.propose(request.getCommand(), deadline))
-                    .build();
+            return replica.propose(request.getCommand(), deadline);
         } catch (NotApplied e) {
             String why = String.valueOf(e.getMessage());
             if (replica.isLeader() && host.witnesses().isVouchedFor()) {
@@ -61,6 +67,10 @@ public record RequestService(Host host, Replicas replicas) {
 
     private Reply query(Request request, Deadline deadline) throws Refused {
         LocalReplica replica = replica(request);
+        Optional<Reply> redirect = replica.lineage().redirect(request.getCommand());
+        if (redirect.isPresent()) {
+            return redirect.get();
+        }
         if (!replica.awaitFresh(deadline)) {
             throw new Refused(host.self().name() + " cannot confirm that it is up to date");
         }
@@ -70,10 +80,13 @@ public record RequestService(Host host, Replicas replicas) {
         Command query = request.getCommand();
         try {
             Machine machine = host.machines().get(query.getMachine());
-            return Reply.newBuilder()
-                    .setResult(replica.read(
-                            machine.id(), (state, context) -> machine.query(query.getBody(), state, context)))
-                    .build();
+            // A range only ever narrows, so if the hash is still the shard's own afterwards, it was in the state that
+            // answered.
+            ByteString answer =
+                    replica.read(machine.id(), (state, context) -> machine.query(query.getBody(), state, context));
+            return replica.lineage()
+                    .redirect(query)
+                    .orElseGet(() -> Reply.newBuilder().setResult(answer).build());
         } catch (NotApplied e) {
             throw new Refused(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.Host;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.replica.Replicas;
+import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
@@ -14,6 +16,8 @@ import dev.driftwood.cluster.consensus.wire.Request;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Takes commands to leaders and queries to replicas.
  *
  * <p>Why a command is applied at most once: it is sent again only after a failure that proves that it reached no log.
- * The first doubt ends the call. Queries change nothing, and are simply tried elsewhere.
+ * The first doubt ends the call, and a redirect after a split is no doubt. Queries change nothing, and are simply tried elsewhere.
  */
 public final class Router {
     /** By then a silent leader has been replaced, and the caller had better hear of it than wait out its deadline. */
@@ -69,7 +73,26 @@ public final class Router {
         return leader;
     }
 
-    public ByteString propose(GroupId group, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+    public ByteString propose(Recipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        Command addressed = addressed(command, to);
+        Reply reply = tell(groupOf(to), addressed, deadline);
+        while (reply.hasMoved()) {
+            reply = tell(follow(reply), addressed, deadline);
+        }
+        return resultOf(reply);
+    }
+
+    public ByteString query(Recipient to, Command query, Deadline deadline) throws NotApplied {
+        GroupId group = groupOf(to);
+        Reply reply = ask(group, request(group).setCommand(addressed(query, to)).build(), deadline);
+        while (reply.hasMoved()) {
+            group = follow(reply);
+            reply = ask(group, request(group).setCommand(addressed(query, to)).build(), deadline);
+        }
+        return reply.getResult();
+    }
+
+    private Reply tell(GroupId group, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         Request request = request(group).setCommand(command).build();
         String obstacle = "it has no leader that this node can reach";
         Duration pause = FIRST_PAUSE;
@@ -77,12 +100,16 @@ public final class Router {
             Optional<NodeId> leader = findLeader(group, deadline);
             if (leader.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
                 try {
-                    return resultOf(host.transport()
+                    Reply reply = host.transport()
                             .call(
                                     leader.get(),
                                     RequestService.PROPOSE,
                                     request,
-                                    deadline.atMost(PATIENCE_WITH_A_LEADER)));
+                                    deadline.atMost(PATIENCE_WITH_A_LEADER));
+                    if (!reply.getFrozen()) {
+                        return reply;
+                    }
+                    obstacle = "it is splitting";
                 } catch (CallFailed failure) {
                     if (!(failure instanceof CallFailed.Refused refusal && refusal.isBusy())) {
                         search(group).doubt(leader.get());
@@ -96,10 +123,6 @@ public final class Router {
             pause = longer(pause);
         } while (deadline.pause(pause));
         throw new NotApplied("Cannot write to " + group + ": " + obstacle);
-    }
-
-    public ByteString query(GroupId group, Command query, Deadline deadline) throws NotApplied {
-        return ask(group, request(group).setCommand(query).build(), deadline).getResult();
     }
 
     public Applied stateOf(GroupId group, Deadline deadline) throws NotApplied {
@@ -134,7 +157,7 @@ public final class Router {
 
     /** The replica here, then the leader, which need not catch up first, then the others. Suspects only as a last resort. */
     private List<NodeId> readers(GroupId group) {
-        var others = new ArrayList<>(host.maps().current().holders(group));
+        var others = new ArrayList<>(search(group).voters());
         Collections.shuffle(others, ThreadLocalRandom.current());
         var readers = new LinkedHashSet<NodeId>();
         replicas.get(group).flatMap(LocalReplica::leader).ifPresent(leader -> {
@@ -168,6 +191,26 @@ public final class Router {
         return search.find(deadline);
     }
 
+    private GroupId groupOf(Recipient to) {
+        return switch (to) {
+            case GroupId group -> group;
+            case KeyHash hash -> host.maps().current().shardFor(hash);
+        };
+    }
+
+    /** Needs no help from the map, whose group may have no majority. */
+    private GroupId follow(Reply redirect) {
+        Split split = Lineage.splitOf(redirect.getMoved());
+        search(split.child()).foundedBy(split.founders().voters());
+        return split.child();
+    }
+
+    private static Command addressed(Command command, Recipient to) {
+        return to instanceof KeyHash(long hash)
+                ? command.toBuilder().setKeyHash(hash).build()
+                : command;
+    }
+
     private LeaderSearch search(GroupId group) {
         return searches.computeIfAbsent(group, _ -> new LeaderSearch(host, group));
     }
@@ -177,7 +220,7 @@ public final class Router {
             case RESULT -> reply.getResult();
             case NOT_APPLIED -> throw new NotApplied(reply.getNotApplied());
             case NO_ROOM -> throw new NotApplied.NoRoom(reply.getNoRoom());
-            case UNKNOWN, APPLIED, OUTCOME_NOT_SET -> throw new OutcomeUnknown(reply.getUnknown());
+            case UNKNOWN, APPLIED, MOVED, FROZEN, OUTCOME_NOT_SET -> throw new OutcomeUnknown(reply.getUnknown());
         };
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.state;
 
 import dev.driftwood.cluster.consensus.Machine;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,7 +16,11 @@ public final class Machines {
     }
 
     public boolean has(int id) {
-        return byId.containsKey(id);
+        return id == Lineage.SPLIT_STEP || byId.containsKey(id);
+    }
+
+    Collection<Machine> all() {
+        return byId.values();
     }
 
     public Machine get(int id) {

@@ -6,21 +6,26 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Machine;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.ShardId;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -64,7 +69,15 @@ public final class State implements AutoCloseable {
     /** Changes together with the database, under this object's monitor. */
     private volatile Mark mark;
 
-    private record Mark(Applied applied, Context context) {}
+    private record Mark(Applied applied, Context context) {
+        Mark(GroupId group, Applied applied, Roster roster) {
+            this(applied, new Context(group, applied.getIndex(), roster, new Lineage(applied.getFamily()).range()));
+        }
+
+        Lineage lineage() {
+            return new Lineage(applied.getFamily());
+        }
+    }
 
     /** Opens the database in {@code folder}, or makes an empty one. */
     public State(GroupId group, Path folder, StateMemory memory) {
@@ -95,27 +108,96 @@ public final class State implements AutoCloseable {
         return mark.context;
     }
 
-    /** Applies an entry of commands, and returns their results in order. */
-    public List<ByteString> apply(long term, long index, List<Command> commands, Machines machines) {
-        var context = new Context(group, index, context().roster(), HashRange.ALL);
-        var results = new ArrayList<ByteString>(commands.size());
+    public Lineage lineage() {
+        return mark.lineage();
+    }
+
+    /** Applies an entry of commands, and returns what becomes of each, in order. */
+    public List<Reply> apply(long term, long index, List<Command> commands, Machines machines) {
+        var next = new Mark(
+                group,
+                applied().toBuilder().setTerm(term).setIndex(index).build(),
+                context().roster());
+        var replies = new ArrayList<Reply>(commands.size());
         try (var pending = new WriteBatchWithIndex(true)) {
             for (Command command : commands) {
-                try (var table = new RocksTable(db, latest, pending, command.getMachine())) {
-                    results.add(machines.get(command.getMachine()).apply(command.getBody(), table, context));
+                if (command.getMachine() == Lineage.SPLIT_STEP) {
+                    Mark before = next;
+                    next = split(command, before, pending, machines);
+                    replies.add(
+                            next.equals(before)
+                                    ? Reply.newBuilder()
+                                            .setNotApplied("it is moving, splitting or has split already")
+                                            .build()
+                                    : Reply.newBuilder()
+                                            .setResult(ByteString.EMPTY)
+                                            .build());
+                } else {
+                    Context context = next.context;
+                    replies.add(
+                            next.lineage().turnAway(command).orElseGet(() -> run(command, pending, context, machines)));
                 }
             }
-            commit(
-                    pending,
-                    new Mark(applied().toBuilder().setTerm(term).setIndex(index).build(), context));
+            commit(pending, next);
         }
-        return results;
+        return replies;
+    }
+
+    private Reply run(Command command, WriteBatchWithIndex pending, Context context, Machines machines) {
+        try (var table = new RocksTable(db, latest, pending, command.getMachine())) {
+            return Reply.newBuilder()
+                    .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
+                    .build();
+        }
+    }
+
+    private Mark split(Command step, Mark before, WriteBatchWithIndex pending, Machines machines) {
+        Lineage after = before.lineage().after(step, group, before.applied);
+        var next = new Mark(
+                group, before.applied.toBuilder().setFamily(after.family()).build(), before.context.roster());
+        if (before.lineage().isFrozen() && !after.isFrozen()) {
+            narrow(pending, next.context, machines);
+        }
+        return next;
+    }
+
+    private void narrow(WriteBatchWithIndex pending, Context context, Machines machines) {
+        for (Machine machine : machines.all()) {
+            try (var table = new RocksTable(db, latest, pending, machine.id().value())) {
+                machine.narrow(table, context);
+            }
+        }
+    }
+
+    /**
+     * Makes a child's first state in {@code folder}, and syncs it. The two share their files, so this costs the same at any
+     * size. Returns the entry that it stands at, or nothing if this state was no longer frozen for that child.
+     */
+    public Optional<Applied> seed(ShardId child, Path folder, Machines machines) throws NotApplied {
+        try (var _ = new Still();
+                var checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(folder.toString());
+        } catch (RocksDBException e) {
+            throw failedWrite(e);
+        }
+        try (var copy = new State(child, folder, memory);
+                var pending = new WriteBatchWithIndex(true)) {
+            if (!copy.lineage().pending().map(Split::child).equals(Optional.of(child))) {
+                return Optional.empty();
+            }
+            Applied seed = copy.applied().getFamily().getSeed();
+            var first = new Mark(child, seed, rosterOf(seed));
+            copy.narrow(pending, first.context, machines);
+            copy.commit(pending, first);
+            return Optional.of(copy.flush());
+        }
     }
 
     /** Applies an entry that holds one of Ratis's configurations, after which {@code roster} stands. */
     public void applyConfiguration(long term, long index, ByteString configuration, Roster roster) {
         Applied applied = Applied.newBuilder()
                 .setFormat(FORMAT)
+                .setFamily(applied().getFamily())
                 .setTerm(term)
                 .setIndex(index)
                 .setConfiguration(configuration)
@@ -124,20 +206,20 @@ public final class State implements AutoCloseable {
                 .addAllListeners(print(roster.listeners()))
                 .build();
         try (var pending = new WriteBatchWithIndex(true)) {
-            commit(pending, new Mark(applied, new Context(group, index, roster, HashRange.ALL)));
+            commit(pending, new Mark(group, applied, roster));
         }
     }
 
     public <T> T read(int machine, BiFunction<TableView, Context, T> reader) throws NotApplied {
-        try (var frozen = new Frozen();
-                var table = new RocksTable(db, frozen.reading, null, machine)) {
-            return reader.apply(table, frozen.at.context);
+        try (var still = new Still();
+                var table = new RocksTable(db, still.reading, null, machine)) {
+            return reader.apply(table, still.at.context);
         }
     }
 
     /** Every key of one consistent state, to be sent to another replica. It keeps this one from closing meanwhile. */
     public Export export() throws NotApplied {
-        return new Export(new Frozen());
+        return new Export(new Still());
     }
 
     /** Adds keys from another replica's {@link #export} to a state that is not in use yet. */
@@ -154,10 +236,10 @@ public final class State implements AutoCloseable {
 
     /** Syncs the state, and returns an entry that it is sure to include after a power cut. */
     public Applied flush() throws NotApplied {
-        try (var frozen = new Frozen();
+        try (var still = new Still();
                 var waiting = new FlushOptions().setWaitForFlush(true)) {
             db.flush(waiting);
-            return frozen.at.applied;
+            return still.at.applied;
         } catch (RocksDBException e) {
             throw failedWrite(e);
         }
@@ -202,7 +284,7 @@ public final class State implements AutoCloseable {
             if (applied.getFormat() != FORMAT) {
                 throw Fatal.stop(group + " was saved by another release, in format " + applied.getFormat(), null);
             }
-            return new Mark(applied, new Context(group, applied.getIndex(), rosterOf(applied), HashRange.ALL));
+            return new Mark(group, applied, rosterOf(applied));
         } catch (RocksDBException | InvalidProtocolBufferException e) {
             throw Damaged.shownBy(e, "cannot read the state of " + group);
         }
@@ -217,12 +299,12 @@ public final class State implements AutoCloseable {
     }
 
     /** A snapshot of the database, and the entry that it stands at. */
-    private final class Frozen implements AutoCloseable {
+    private final class Still implements AutoCloseable {
         private final Snapshot snapshot;
         private final ReadOptions reading;
         private final Mark at;
 
-        Frozen() throws NotApplied {
+        Still() throws NotApplied {
             handle.readLock().lock();
             if (closed) {
                 handle.readLock().unlock();
@@ -245,17 +327,17 @@ public final class State implements AutoCloseable {
 
     /** See {@link #export}. One thread owns it. */
     public final class Export implements AutoCloseable {
-        private final Frozen frozen;
+        private final Still still;
         private final RocksIterator iterator;
 
-        private Export(Frozen frozen) {
-            this.frozen = frozen;
-            iterator = db.newIterator(frozen.reading.setFillCache(false));
+        private Export(Still still) {
+            this.still = still;
+            iterator = db.newIterator(still.reading.setFillCache(false));
             iterator.seekToFirst();
         }
 
         public Applied applied() {
-            return frozen.at.applied;
+            return still.at.applied;
         }
 
         public boolean hasNext() {
@@ -276,7 +358,7 @@ public final class State implements AutoCloseable {
         @Override
         public void close() {
             iterator.close();
-            frozen.close();
+            still.close();
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,9 @@ class ProposerTest {
                         () -> {
                             mayCommit.acquireUninterruptibly();
                             return batch.getCommandsList().stream()
-                                    .map(Command::getBody)
+                                    .map(command -> Reply.newBuilder()
+                                            .setResult(command.getBody())
+                                            .build())
                                     .toList();
                         },
                         Thread::startVirtualThread);
@@ -61,6 +64,6 @@ class ProposerTest {
     private String propose(String body, Duration patience) throws NotApplied, OutcomeUnknown {
         Command command =
                 Command.newBuilder().setBody(ByteString.copyFromUtf8(body)).build();
-        return proposer.propose(command, Deadline.after(patience)).toStringUtf8();
+        return proposer.propose(command, Deadline.after(patience)).getResult().toStringUtf8();
     }
 }

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.map.GroupId;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -58,7 +59,9 @@ class StateTest {
                     expected.add(machines.get(ids.get(which))
                             .apply(commands.getLast().getBody(), models.get(which), state.context()));
                 }
-                assertThat(state.apply(1, index, commands, machines)).isEqualTo(expected);
+                assertThat(state.apply(1, index, commands, machines))
+                        .map(Reply::getResult)
+                        .isEqualTo(expected);
 
                 int which = random.nextInt(ids.size());
                 long seed = random.nextLong();

@@ -107,7 +107,7 @@ final class DataFaults {
                 .limit(1);
     }
 
-    private static void returnAndSettle(Scene scene, LabNode node) {
+    static void returnAndSettle(Scene scene, LabNode node) {
         scene.stage().start(node);
         scene.stage().awaitReady(node);
         scene.stage().awaitSettled();
@@ -122,7 +122,7 @@ final class DataFaults {
         }
     }
 
-    private static void restore(LabNode node, Path copy) {
+    static void restore(LabNode node, Path copy) {
         erase(node);
         Folders.copy(copy, node.dataDir());
         Folders.delete(copy);

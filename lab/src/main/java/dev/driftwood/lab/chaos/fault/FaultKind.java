@@ -30,7 +30,9 @@ public enum FaultKind {
     OLD_DISK(Family.DATA),
     FLIPPED_OBJECTS(Family.DATA),
     FLIPPED_LOGS(Family.DATA),
-    FORGETFUL_MAJORITY(Family.WHOLE);
+    FORGETFUL_MAJORITY(Family.WHOLE),
+    /** Faults that are aimed at splits. With it, a shard also splits in the midst of every other round. */
+    SPLIT(Family.WHOLE);
 
     /** What a fault acts on, which decides what it can be mixed with. */
     enum Family {
@@ -59,7 +61,7 @@ public enum FaultKind {
     }
 
     boolean destroysACopy() {
-        return family == Family.DATA || this == FORGETFUL_MAJORITY;
+        return family == Family.DATA || this == FORGETFUL_MAJORITY || this == SPLIT;
     }
 
     boolean cuts() {
@@ -99,6 +101,7 @@ public enum FaultKind {
             case FLIPPED_OBJECTS -> DataFaults.flipBitsInObjects(scene);
             case FLIPPED_LOGS -> DataFaults.flipBitsInLogs(scene);
             case FORGETFUL_MAJORITY -> DataFaults.forgetfulMajority(scene);
+            case SPLIT -> SplitFaults.strikeSplits(scene);
         }
     }
 }

@@ -29,12 +29,17 @@ public record Nemesis(Stage stage, Supplier<String> aim, Consumer<String> progre
         var schedule = new Schedule(kinds, seed);
         Deadline end = Deadline.after(length);
         var stuck = new AtomicBoolean();
+        var splits = new SplittableRandom(~seed);
         while (!kinds.isEmpty() && !end.hasPassed() && !stuck.get()) {
             List<Card> round = schedule.nextRound();
             if (round.stream().anyMatch(card -> card.kind().destroysACopy())) {
                 unless(stuck, stage::awaitSettled);
             }
             Set<LabNode> taken = ConcurrentHashMap.newKeySet();
+            if (kinds.contains(FaultKind.SPLIT) && round.getFirst().kind() != FaultKind.SPLIT) {
+                var scene = new Scene(FaultKind.SPLIT, stage, splits.split(), taken, aim);
+                Thread.startVirtualThread(() -> SplitFaults.splitMeanwhile(scene));
+            }
             Parallel.forEach(round, card -> {
                 var scene = new Scene(card.kind(), stage, new SplittableRandom(card.seed()), taken, aim);
                 scene.hold(0, LONGEST_LEAD_IN_SECONDS);

@@ -34,7 +34,10 @@ record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> t
 
     /** The holders of a key that a running function has just written, their leader first. */
     List<LabNode> holdersOfAWrite() {
-        String key = aim.get();
+        return holdersOf(aim.get());
+    }
+
+    List<LabNode> holdersOf(String key) {
         Stream<LabNode> holders = stage.ask(client -> client.replicas(key)).stream()
                 .flatMap(replicas -> Stream.concat(Stream.of(replicas.leader()), replicas.nodes().stream()))
                 .flatMap(name ->

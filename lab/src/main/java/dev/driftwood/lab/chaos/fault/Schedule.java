@@ -25,8 +25,10 @@ final class Schedule {
     /** One fault, or a few that overlap. */
     List<Card> nextRound() {
         if (deck.isEmpty()) {
-            deck.addAll(kinds);
+            // Splits are in every round anyway, so their own card comes last.
+            kinds.stream().filter(kind -> kind != FaultKind.SPLIT).forEach(deck::add);
             Collections.shuffle(deck, random);
+            kinds.stream().filter(kind -> kind == FaultKind.SPLIT).forEach(deck::add);
         }
         int wanted = random.nextInt(1, MOST_AT_ONCE + 1);
         var round = new ArrayList<Card>();

@@ -50,7 +50,7 @@ public final class Stage implements AutoCloseable {
     private final LineFile<Event> history;
     private final LineFile<Fault> faults;
     private final Consumer<String> progress;
-    private final boolean hasDisks = LoopDisk.areAvailable();
+    private final boolean hasDisks;
     private final Map<LabNode, LoopDisk> disks = new ConcurrentHashMap<>();
     private final List<LabNode> inService = new CopyOnWriteArrayList<>();
     private final Set<LabNode> mustRun = ConcurrentHashMap.newKeySet();
@@ -64,18 +64,24 @@ public final class Stage implements AutoCloseable {
 
     public Stage(
             LocalCluster cluster,
+            boolean hasDisks,
             Clients clients,
             LineFile<Event> history,
             LineFile<Fault> faults,
             Consumer<String> progress) {
         this.cluster = cluster;
+        this.hasDisks = hasDisks;
         this.clients = clients;
         this.history = history;
         this.faults = faults;
         this.progress = progress;
     }
 
-    /** Starts the cluster, each node on a disk of its own where this host allows that. */
+    public static boolean mayHaveDisks() {
+        return LoopDisk.areAvailable();
+    }
+
+    /** Starts the cluster, each node on a disk of its own if it has those. */
     public void open() {
         cluster.nodes().forEach(this::enlist);
         cluster.start();
@@ -179,6 +185,10 @@ public final class Stage implements AutoCloseable {
             List<String> names = victims.stream().map(LabNode::name).toList();
             faults.add(Fault.during(new Span(start, Span.now()), kind, names));
         }
+    }
+
+    void note(String news) {
+        progress.accept(news);
     }
 
     void awaitReady(LabNode node) {

@@ -1,0 +1,192 @@
+package dev.driftwood.cluster.consensus;
+
+import static dev.driftwood.cluster.consensus.TestCluster.PATIENCE;
+import static dev.driftwood.cluster.consensus.TestCluster.SHARD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.ShardId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The map never hears of these splits, as when its own group has no majority. So every call for the child is redirected. */
+class SplitsTest {
+    private static final ShardId CHILD = new ShardId(2);
+    private static final List<String> KEYS =
+            IntStream.range(0, 8).mapToObj(i -> "key-" + i).toList();
+
+    /** How far a node has got. */
+    enum Step {
+        FROZEN,
+        SEEDED,
+        CHILD_ELECTED;
+
+        boolean isReachedBy(Node node) {
+            return switch (this) {
+                case FROZEN ->
+                    has(node, SHARD, parent -> !parent.context().range().equals(HashRange.ALL));
+                case SEEDED -> has(node, CHILD, child -> child.context().index() >= 0);
+                case CHILD_ELECTED -> has(node, CHILD, child -> child.term() > 0);
+            };
+        }
+    }
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+    private Node a;
+    private Node b;
+    private Node c;
+    private Node outsider;
+
+    @BeforeEach
+    void startWithEveryKeyAtOne() throws IOException, GroupFailure {
+        cluster = new TestCluster(folder, 4);
+        a = cluster.node(0);
+        b = cluster.node(1);
+        c = cluster.node(2);
+        outsider = cluster.node(3);
+        cluster.settle();
+        assertThat(KEYS)
+                .map(key -> HashRange.ALL.lowerHalf().contains(KeyHash.of(key)))
+                .contains(true, false);
+        assertEveryKeyRisesTo(1);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void noWriteIsLostOrRepeatedAndNoReadIsStale() throws Exception {
+        var over = new AtomicBoolean();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            var clients = KEYS.stream()
+                    .map(key -> threads.submit(() -> {
+                        for (int count = 2, afterwards = 0; afterwards < 3; count++, afterwards += over.get() ? 1 : 0) {
+                            assertThat(raise(key)).isEqualTo(count);
+                            assertThat(read(key, cluster.node(count % 4))).isEqualTo(count);
+                        }
+                        return key;
+                    }))
+                    .toList();
+            try {
+                split();
+                until(() -> hasSplit(a) && hasSplit(b) && hasSplit(c));
+            } finally {
+                over.set(true);
+            }
+            for (var client : clients) {
+                client.get();
+            }
+        }
+        assertThatThrownBy(this::split).as("a repeat").isInstanceOf(NotApplied.class);
+        assertThat(a.replica(CHILD).orElseThrow().context().range()).isEqualTo(HashRange.ALL.upperHalf());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FROZEN, false", "SEEDED, false", "CHILD_ELECTED, false", "FROZEN, true", "SEEDED, true"})
+    void anyMajorityFinishesIt(Step step, boolean allStop) throws Exception {
+        split();
+        until(() -> step.isReachedBy(a));
+        (allStop ? List.of(a, b, c) : List.of(a)).parallelStream().forEach(Node::stop);
+        if (allStop) {
+            b.start();
+            c.start();
+        }
+
+        until(() -> hasSplit(b) && hasSplit(c));
+        assertEveryKeyRisesTo(2);
+    }
+
+    @Test
+    void aReplicaThatSleptThroughItMakesAMajorityOfBothHalves() throws Exception {
+        c.stop();
+        split();
+        until(() -> hasSplit(a) && hasSplit(b));
+        assertEveryKeyRisesTo(2);
+        // Far enough that the sleeper is sent the parent's state, and never sees it frozen.
+        String padding = " ".repeat(Groups.MAX_COMMAND_BYTES - 100);
+        for (int i = 0; i < 40; i++) {
+            a.append(padding);
+        }
+        until(() -> !TestCluster.hasFirstSegment(b));
+        a.stop();
+        c.start();
+
+        until(() ->
+                c.replica(CHILD).filter(child -> child.context().index() >= 0).isPresent());
+        assertEveryKeyRisesTo(3);
+    }
+
+    @Test
+    void aShardInTheMiddleOfAMoveDoesNotSplit() {
+        outsider.holdsItsFiles = false;
+        cluster.want(a, b, outsider);
+        cluster.runUntil(() ->
+                has(a, SHARD, parent -> !parent.context().roster().listeners().isEmpty()));
+
+        assertThatThrownBy(this::split).isInstanceOf(NotApplied.class);
+    }
+
+    private void split() throws GroupFailure {
+        outsider.groups().split(SHARD, Deadline.after(PATIENCE));
+    }
+
+    private void assertEveryKeyRisesTo(int count) throws GroupFailure {
+        for (String key : KEYS) {
+            assertThat(read(key, outsider)).as(key).isEqualTo(count - 1);
+            assertThat(raise(key)).as(key).isEqualTo(count);
+        }
+    }
+
+    private int raise(String key) throws GroupFailure {
+        return number(outsider.groups()
+                .propose(KeyHash.of(key), Tallies.ID, ByteString.copyFromUtf8(key), Deadline.after(PATIENCE)));
+    }
+
+    private static int read(String key, Node through) throws NotApplied {
+        return number(through.groups()
+                .query(KeyHash.of(key), Tallies.ID, ByteString.copyFromUtf8(key), Deadline.after(PATIENCE)));
+    }
+
+    private static int number(ByteString text) {
+        return Integer.parseInt(text.toStringUtf8());
+    }
+
+    private static boolean hasSplit(Node node) {
+        return has(node, SHARD, parent -> !parent.splits().isEmpty());
+    }
+
+    private static boolean has(Node node, ShardId shard, Predicate<Replica> condition) {
+        return node.replica(shard).filter(condition).isPresent();
+    }
+
+    private static void until(Callable<Boolean> condition) {
+        await().atMost(PATIENCE)
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(1))
+                .until(condition);
+    }
+}
