@@ -40,6 +40,14 @@ public final class PlacementBenchCommand implements Runnable {
     List<String> rules;
 
     @Option(
+            names = "--fixed",
+            paramLabel = "POLICY",
+            split = ",",
+            defaultValue = "ship,pull,route",
+            description = "Their rivals in the sweeps. Default: ${DEFAULT-VALUE}.")
+    List<String> fixed;
+
+    @Option(
             names = "--rates",
             paramLabel = "RATE",
             split = ",",
@@ -55,7 +63,7 @@ public final class PlacementBenchCommand implements Runnable {
         if (options.cluster().uplink() == null) {
             throw new LabException("this benchmark is about uplinks; leave --unshaped out");
         }
-        var choice = new PlacementScenario.Choice(EnumSet.copyOf(rows), rules, rates);
+        var choice = new PlacementScenario.Choice(EnumSet.copyOf(rows), rules, fixed, rates);
         options.publish(PlacementScenario.run(options.plan(), options.cluster(), choice));
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
@@ -42,8 +43,12 @@ public final class Quotes implements Market {
 
     private static final Duration LATER_REPLIES = Duration.ofMillis(20);
     private static final Duration MEMORY = Duration.ofSeconds(5);
-    private static final int NEAR_BYSTANDERS = 3;
-    private static final int FAR_BYSTANDERS = 2;
+    private static final int NEAR_BYSTANDERS = 4;
+    private static final int FAR_BYSTANDERS = 4;
+    private static final int QUOTES_AVERAGED = 16;
+
+    /** A slow disk is as much worth avoiding as this wait. */
+    private static final Duration SLOW_DISK = Duration.ofMillis(500);
 
     private record Heard(Quote quote, long atNanos) {}
 
@@ -56,6 +61,7 @@ public final class Quotes implements Market {
             .expireAfterWrite(MEMORY)
             .executor(Runnable::run)
             .build();
+    private final AtomicLong usualWaitNanos = new AtomicLong();
 
     public Quotes(Transport transport, MapCache maps, Liveness liveness, ObjectCalls store, Admission.Cores cores) {
         this.transport = transport;
@@ -144,6 +150,11 @@ public final class Quotes implements Market {
     }
 
     @Override
+    public long usualWaitNanos() {
+        return usualWaitNanos.get();
+    }
+
+    @Override
     public double nanosPerByteTo(NodeId node) {
         return liveness.linkTo(node).nanosPerByte();
     }
@@ -155,6 +166,8 @@ public final class Quotes implements Market {
 
     void remember(NodeId node, Quote quote) {
         heard.put(node, new Heard(quote, System.nanoTime()));
+        long waitNanos = quote.getIsDiskSlow() ? SLOW_DISK.toNanos() : 1000 * quote.getLongWaitMicros();
+        usualWaitNanos.updateAndGet(usual -> usual + (waitNanos - usual) / QUOTES_AVERAGED);
     }
 
     /** For no object in particular. */

@@ -27,8 +27,13 @@ import java.util.function.Supplier;
 public final class WorkerPool implements Workers, Admission.Cores {
     private static final Duration SLICE = Duration.ofMillis(50);
 
-    /** An answer is on time within three times its computing, so long functions can afford to let others by. */
-    private static final int DUE_AFTER_CPU_TIMES = 3;
+    /**
+     * Most functions are due the same time after they began, so the oldest goes first, and one that visits many nodes
+     * does not join the back of each queue. Only one that computes for long is due later, and lets others by.
+     */
+    private static final Duration DUE_AFTER = Duration.ofSeconds(1);
+
+    private static final int DUE_AFTER_CPU_TIMES = 2;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -64,7 +69,8 @@ public final class WorkerPool implements Workers, Admission.Cores {
     public Step run(Attempt attempt, Supplier<Step> guest) {
         Forecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
-        var turn = new Turn(attempt.journey().beganAtNanos() + DUE_AFTER_CPU_TIMES * cpuNanos, rest.cpuNanos(), guest);
+        long allowedNanos = Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
+        var turn = new Turn(attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
         synchronized (this) {
             (rest.isShort() ? shortLane : longLane).add(turn);
             dispatch();

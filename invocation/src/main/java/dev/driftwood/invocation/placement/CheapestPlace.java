@@ -6,6 +6,7 @@ import dev.driftwood.invocation.placement.Market.Candidate;
 import dev.driftwood.invocation.placement.Market.Offer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -13,15 +14,13 @@ import java.util.List;
  * Resumes a function wherever its next leg costs least: here, at a holder, or at an idle node that pulls.
  *
  * <p>Load figures are stale within one function's running time, and stale figures send a herd to whoever was idle last.
- * So for work that is long beside a round trip, it asks. It asks the holders first, and others only if those are busy.
+ * So it asks: the holders first, and others only if those are busy. Asking takes CPU too, so it leaves out those who
+ * could not win even if nothing had joined their queues since they last spoke.
  *
  * <p>Only reads move a function. A write's bytes are part of its continuation, so sending them alone is never dearer.
  */
 public record CheapestPlace(Market market, Demand demand) implements Placement {
-    /** A cost below this is not worth a round of questions. */
-    private static final long NEGLIGIBLE_NANOS = Duration.ofMillis(2).toNanos();
-
-    /** A pull that has begun is thought over again only if what is left of it costs this much. */
+    /** A pull that has begun is thought over again only if the function would stand still this long for the rest. */
     private static final long REGRET_NANOS = Duration.ofMillis(50).toNanos();
 
     /**
@@ -30,7 +29,7 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
      */
     private static final long SHORT_LEGS_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
-    private record Choice(Place place, Offer offer, double cost) {}
+    private static final int BYSTANDERS_ASKED = 2;
 
     @Override
     public Place choose(Effect effect, Continuation rest, Journey journey) {
@@ -44,38 +43,76 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         }
         Forecast leg = journey.forecast().within(read);
         double sharers = read.objectBytes() <= market.cacheBytes() ? demand.sharersOf(read.key()) : 1;
-        // Sizing a continuation takes a look at every page, so that waits until it might move.
-        var prices = new Prices(leg, read.objectBytes(), 0, sharers);
+        var prices = new Prices(leg, read.objectBytes(), sharers);
 
-        Choice best = new Choice(Place.HERE, here, prices.run(here));
         long bearable = leg.isShort() && here.quote().getHasBytes() ? SHORT_LEGS_PATIENCE_NANOS : 0;
-        boolean isDear = isLegNew ? best.cost() > bearable : best.cost() - prices.waitForCore(here) > REGRET_NANOS;
+        boolean isDear = isLegNew ? prices.run(here) > bearable : prices.stall(here) > REGRET_NANOS;
+        // Sizing a continuation takes a look at every page, so that waits until it might move.
+        long heapBytes = isDear ? rest.estimatedBytes() : Long.MAX_VALUE;
         // A heap that is larger than the data stays where it is.
-        if (isDear && rest.estimatedBytes() < leg.readBytes()) {
-            prices = new Prices(leg, read.objectBytes(), rest.estimatedBytes(), sharers);
-            best = cheapest(best, market.holders(read.key()), read, prices, journey);
-            if (!leg.isShort() && prices.queueing(best.offer()) > NEGLIGIBLE_NANOS) {
-                best = cheapest(best, market.bystanders(read.key()), read, prices, journey);
-            }
-        }
+        Offer best = heapBytes < leg.readBytes() ? new Search(read, journey, prices, heapBytes, here).cheapest() : here;
         if (isLegNew) {
-            demand.placed(journey.code(), read.key(), leg, prices.queueing(best.offer()));
+            demand.placed(journey.code(), read.key(), leg, prices.queueing(best));
         }
-        return best.place();
+        return best.equals(here) ? Place.HERE : new Place.At(best.from().node());
     }
 
-    private Choice cheapest(Choice best, List<Candidate> candidates, Effect.Read read, Prices prices, Journey journey) {
-        List<Candidate> allowed =
-                candidates.stream().filter(each -> journey.mayGoTo(each.node())).toList();
-        List<Offer> offers = prices.leg().isShort()
-                ? market.recall(allowed)
-                : market.ask(allowed, read, offer -> prices.run(offer) == 0);
-        List<Choice> choices = new ArrayList<>(List.of(best));
-        for (Offer offer : offers) {
-            var node = offer.from().node();
-            double cost = prices.ship(market.nanosPerByteTo(node)) + prices.run(offer);
-            choices.add(new Choice(new Place.At(node), offer, cost));
+    /** The offers that one decision gathers. */
+    private final class Search {
+        private final Effect.Read read;
+        private final Journey journey;
+        private final Prices prices;
+        private final long heapBytes;
+        private final Offer here;
+        private final List<Offer> offers = new ArrayList<>();
+
+        Search(Effect.Read read, Journey journey, Prices prices, long heapBytes, Offer here) {
+            this.read = read;
+            this.journey = journey;
+            this.prices = prices;
+            this.heapBytes = heapBytes;
+            this.here = here;
+            offers.add(here);
         }
-        return choices.stream().min(Comparator.comparingDouble(Choice::cost)).orElseThrow();
+
+        Offer cheapest() {
+            offers.addAll(prices.offersOf(allowed(market.holders(read.key())), read, market));
+            if (!prices.leg().isShort() && prices.queueing(best()) > 0) {
+                offers.addAll(market.ask(hopefulBystanders(), read, offer -> prices.run(offer) == 0));
+            }
+            return best();
+        }
+
+        /** One that would lose by pulling may yet have a copy, which is worth finding out once the queues are long. */
+        private List<Candidate> hopefulBystanders() {
+            double toBeat = cost(best());
+            return market.recall(allowed(market.bystanders(read.key()))).stream()
+                    .filter(last -> Math.min(cost(last), prices.waitForCore(last) + (double) prices.leg().cpuNanos()) < toBeat)
+                    .sorted(Comparator.comparingDouble(this::cost))
+                    .limit(BYSTANDERS_ASKED)
+                    .map(Offer::from)
+                    .toList();
+        }
+
+        private Offer best() {
+            return Collections.min(offers, Comparator.comparingDouble(this::cost));
+        }
+
+        private double cost(Offer offer) {
+            double getThere = offer.from().equals(here.from()) ? 0 : prices.ship(heapBytes, market.nanosPerByteTo(offer.from().node()));
+            return getThere + prices.run(offer, holdersWait());
+        }
+
+        private double holdersWait() {
+            return offers.stream()
+                    .filter(offer -> offer.from().isHolder())
+                    .mapToDouble(prices::waitForCore)
+                    .min()
+                    .orElse(0);
+        }
+
+        private List<Candidate> allowed(List<Candidate> candidates) {
+            return candidates.stream().filter(each -> journey.mayGoTo(each.node())).toList();
+        }
     }
 }

@@ -32,12 +32,12 @@ public final class FeedbackPlace implements Placement {
                 || journey.leg().readBytes() > 0) {
             return Place.HERE;
         }
-        var prices = new Prices(journey.forecast().within(read), read.objectBytes(), rest.estimatedBytes(), 1);
+        var prices = new Prices(journey.forecast().within(read), read.objectBytes(), 1);
         Offer here = market.here(read);
         Optional<Offer> holder = market.recall(market.holders(read.key())).stream()
                 .filter(offer -> journey.mayGoTo(offer.from().node()))
                 .min(Comparator.comparingLong(prices::queueing))
-                .filter(offer -> prices.continuationBytes() < prices.leg().readBytes() && !keeps(here, offer, prices));
+                .filter(offer -> rest.estimatedBytes() < prices.leg().readBytes() && !keeps(here, offer, prices));
         demand.placed(journey.code(), read.key(), prices.leg(), prices.queueing(holder.orElse(here)));
         return holder.<Place>map(offer -> new Place.At(offer.from().node())).orElse(Place.HERE);
     }

@@ -35,16 +35,13 @@ public record FixedPlace(Policy policy, Market market, Demand demand) implements
     }
 
     private Place forRead(Effect.Read read, Journey journey) {
-        var prices = new Prices(journey.forecast().within(read), read.objectBytes(), 0, 1);
+        var prices = new Prices(journey.forecast().within(read), read.objectBytes(), 1);
         Offer here = market.here(read);
         Offer best = here;
         if (moves(read, journey) && !(here.quote().getHasBytes() && prices.run(here) == 0)) {
             List<Candidate> holders = holders(read.key(), journey);
             List<Offer> offers = new ArrayList<>(here.quote().getHasBytes() ? List.of(here) : List.of());
-            offers.addAll(
-                    prices.leg().isShort()
-                            ? market.recall(holders)
-                            : market.ask(holders, read, offer -> prices.run(offer) == 0));
+offers.addAll(prices.offersOf(holders, read, market));
             best = offers.stream().min(Comparator.comparingDouble(prices::run)).orElse(here);
         }
         demand.placed(journey.code(), read.key(), prices.leg(), prices.queueing(best));

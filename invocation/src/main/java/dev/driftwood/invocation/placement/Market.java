@@ -30,6 +30,9 @@ public interface Market {
     /** Their last offers, less the time that has passed. This sends nothing. */
     List<Offer> recall(List<Candidate> candidates);
 
+    /** The mean of the waits that other nodes have lately quoted for a long leg. */
+    long usualWaitNanos();
+
     /** The measured speed of the path from here. */
     double nanosPerByteTo(NodeId node);
 

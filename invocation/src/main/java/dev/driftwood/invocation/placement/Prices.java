@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.placement;
 
+import dev.driftwood.invocation.placement.Market.Candidate;
+import dev.driftwood.continuation.Effect;
+import java.util.List;
 import dev.driftwood.invocation.placement.Market.Offer;
 import dev.driftwood.invocation.wire.Quote;
 import java.time.Duration;
@@ -8,20 +11,27 @@ import java.time.Duration;
  * What a leg costs in each place, in nanoseconds: the time that it loses, and a toll for what it takes from others.
  * Computing costs the same everywhere, so it appears only where a pull can hide behind it.
  *
+ * <p>A pull adds work at both its ends, and a node's queue is the price of work there. So the longer the queues, the more
+ * a leg must compute for each byte to be worth pulling: a busy cluster sends its transcodes to nodes without data, and
+ * keeps its thumbnails on the holders.
+ *
  * @param sharers how many runs are expected to use the bytes if they are pulled, and so to share the cost
  */
-record Prices(Forecast leg, long objectBytes, long continuationBytes, double sharers) {
+record Prices(Forecast leg, long objectBytes, double sharers) {
     private static final double MESSAGE_NANOS = Duration.ofNanos(300_000).toNanos();
     private static final double SLOW_DISK_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** Both ends copy and check each byte that moves, at about 3 ms a MiB each. */
-    private static final double CPU_NANOS_PER_BYTE = 6;
+    /** A round of questions takes about this long, so shorter waits are not worth avoiding. */
+    private static final long ASKING_NANOS = Duration.ofMillis(3).toNanos();
+
+    /** Each end copies and checks every byte that moves. */
+    private static final double CPU_NANOS_PER_BYTE = 3;
 
     /**
-     * Pulling spends CPU. A node with a core to spare loses nothing by that, but one with a queue makes everything in it
-     * later. Without this, a saturated cluster pulls to even out queues that are all long, and gets less done.
+     * A puller with any queue was not about to idle, so its queue weighs more than the holder's. Otherwise a saturated
+     * cluster pulls to even out queues that are all long, and gets less done.
      */
-    private static final double PULLERS_QUEUE_TOLL = 1;
+    private static final double PULLERS_QUEUE_WEIGHT = 3;
 
     /**
      * A transfer that hides behind computing costs its own function nothing, but the link is then busy for others. With
@@ -29,13 +39,24 @@ record Prices(Forecast leg, long objectBytes, long continuationBytes, double sha
      */
     private static final double LINK_TOLL = 0.5;
 
-    double ship(double nanosPerByte) {
-        return MESSAGE_NANOS + (double) continuationBytes * (nanosPerByte * (1 + LINK_TOLL) + CPU_NANOS_PER_BYTE);
+    /** Fresh ones if that is worth a round trip, and otherwise what they last said. */
+    List<Offer> offersOf(List<Candidate> holders, Effect.Read read, Market market) {
+        return leg.isShort() || market.usualWaitNanos() < ASKING_NANOS
+                ? market.recall(holders)
+                : market.ask(holders, read, offer -> run(offer) == 0);
     }
 
-    /** Of running the leg there, once the function is there. */
+    double ship(long continuationBytes, double nanosPerByte) {
+        return MESSAGE_NANOS + move(continuationBytes, nanosPerByte);
+    }
+
+    /** Of running the leg there, once the function is there, if the holders are idle. */
     double run(Offer offer) {
-        return waitForCore(offer) + (offer.quote().getHasBytes() ? readLocally(offer) : pull(offer));
+        return run(offer, 0);
+    }
+
+    double run(Offer offer, double holdersWaitNanos) {
+        return waitForCore(offer) + (offer.quote().getHasBytes() ? readLocally(offer) : pull(offer, holdersWaitNanos));
     }
 
     /** The part of the cost that is owed to other work, and that refusing work would reduce. */
@@ -48,20 +69,32 @@ record Prices(Forecast leg, long objectBytes, long continuationBytes, double sha
         return 1000.0 * (double) (leg.isShort() ? quote.getShortWaitMicros() : quote.getLongWaitMicros());
     }
 
+    /** How long a function that pulls there would stand still for its bytes. */
+    double stall(Offer offer) {
+        return Math.max(0, waitForLink(offer) + transfer(offer) - (double) leg.cpuNanos());
+    }
+
     private static double readLocally(Offer offer) {
         return offer.quote().getIsDiskSlow() ? SLOW_DISK_NANOS : 0;
     }
 
-    private double pull(Offer offer) {
-        double bytes = (double) leg.readBytes();
-        double transfer = bytes * path(offer).getNanosPerByte();
+    private double pull(Offer offer, double holdersWaitNanos) {
+        double cpuAtEachEnd = CPU_NANOS_PER_BYTE * (double) leg.readBytes();
+        double queues = PULLERS_QUEUE_WEIGHT * waitForCore(offer) + holdersWaitNanos;
         double alone = MESSAGE_NANOS
-                + PULLERS_QUEUE_TOLL * waitForCore(offer)
-                + Math.max(0, waitForLink(offer) + transfer - (double) leg.cpuNanos())
-                + LINK_TOLL * transfer
-                + CPU_NANOS_PER_BYTE * bytes;
-        double copy = (double) objectBytes * (path(offer).getNanosPerByte() * (1 + LINK_TOLL) + CPU_NANOS_PER_BYTE);
-        return sharers > 1 ? Math.min(alone, copy / sharers) : alone;
+                + stall(offer)
+                + LINK_TOLL * transfer(offer)
+                + 2 * cpuAtEachEnd
+                + queues * Math.min(1, cpuAtEachEnd / (double) Math.max(1, leg.cpuNanos()));
+        return sharers > 1 ? Math.min(alone, move(objectBytes, path(offer).getNanosPerByte()) / sharers) : alone;
+    }
+
+    private static double move(long bytes, double nanosPerByte) {
+        return (double) bytes * (nanosPerByte * (1 + LINK_TOLL) + 2 * CPU_NANOS_PER_BYTE);
+    }
+
+    private double transfer(Offer offer) {
+        return (double) leg.readBytes() * path(offer).getNanosPerByte();
     }
 
     private static double waitForLink(Offer offer) {

@@ -64,6 +64,29 @@ class CheapestPlaceTest {
     }
 
     @Test
+    void aBusyClusterPullsForWhatComputesMuchForEachByteAndNotForTheRest() {
+        waitMillis.putAll(Map.of(SELF, 300, HOLDER, 300, OTHER_HOLDER, 300, RACK_MATE, 100));
+        learn(Duration.ofMillis(30));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new Place.At(HOLDER));
+
+        learn(Duration.ofMillis(900));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new Place.At(RACK_MATE));
+    }
+
+    @Test
+    void nobodyIsAskedWhileTheClusterIsQuiet() {
+        assertThat(choose(64 * KIB, PHOTO)).isNotEqualTo(Place.HERE);
+        assertThat(inquiries).isZero();
+    }
+
+    @Test
+    void aBystanderThatCannotWinIsNotAsked() {
+        waitMillis.putAll(Map.of(HOLDER, 100, OTHER_HOLDER, 100, RACK_MATE, 100));
+        assertThat(choose(64 * KIB, PHOTO)).isEqualTo(new Place.At(HOLDER));
+        assertThat(inquiries).isEqualTo(2);
+    }
+
+    @Test
     void aFunctionThatIsKnownToReadLittleOfALargeObjectStays() {
         for (long size : List.of(60 * MIB, 10 * MIB, 30 * MIB)) {
             Leg leg = Leg.after(new Effect.Read("clips/any", 1, 0, 64 * KIB, size), 0, 0);
@@ -98,6 +121,12 @@ class CheapestPlaceTest {
         landed.resumed(PHOTO, heap, true);
         landed.reached(heap.at(next));
         assertThat(placement.choose(next, heap, landed)).isEqualTo(Place.HERE);
+    }
+
+    private void learn(Duration cpu) {
+        for (int run = 0; run < 50; run++) {
+            habits.learn("code", Leg.after(PHOTO, 0, 0), new Forecast(PHOTO.objectBytes(), cpu.toNanos()));
+        }
     }
 
     private Place choose(long continuationBytes, Effect.Read read) {
@@ -141,6 +170,11 @@ class CheapestPlaceTest {
         @Override
         public List<Offer> recall(List<Candidate> candidates) {
             return candidates.stream().map(this::offer).toList();
+        }
+
+        @Override
+        public long usualWaitNanos() {
+            return (long) (1e6 * waitMillis.values().stream().mapToInt(wait -> wait).average().orElse(0));
         }
 
         @Override

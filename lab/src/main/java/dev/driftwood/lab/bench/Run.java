@@ -36,9 +36,9 @@ public record Run(
         return correctPerSecond * all.nativeCpuMs() / 1000;
     }
 
-    /** For each success, by the kernel's counters. */
+    /** For each success, by the kernel's counters. For a service other than the nodes, that takes cores of its own. */
     public double cpuMs() {
-        return usage == null ? Double.NaN : (double) usage.allCpuMs() / all.succeeded();
+        return usage == null || (usage.busyMs().isEmpty() && all.guestCpuMs() == 0) ? Double.NaN : (double) usage.allCpuMs() / all.succeeded();
     }
 
     String summary() {

@@ -50,8 +50,11 @@ public final class PlacementScenario {
         ARCA
     }
 
-    /** @param rules those under test. Each is measured against the three fixed policies */
-    public record Choice(Set<Row> rows, List<String> rules, List<LinkRate> rates) {}
+    /**
+     * @param rules those under test
+     * @param fixed what they are measured against in the sweeps
+     */
+    public record Choice(Set<Row> rows, List<String> rules, List<String> fixed, List<LinkRate> rates) {}
 
     private record Point(String policy, LinkRate rate) {
         @Override
@@ -121,7 +124,7 @@ public final class PlacementScenario {
                     choice.rates().stream().map(rate -> new Point(rule, rate)).toList();
             for (Point point : points) {
                 Double timesPull = TIMES_PULL.get(point.rate());
-                if (timesPull != null) {
+                if (timesPull != null && choice.fixed().contains(PULL)) {
                     double ratio = throughput(point) / throughput(new Point(PULL, point.rate()));
                     report.add(Finding.atLeast("sweep", point + ", over pull", ratio, timesPull));
                 }
@@ -134,7 +137,7 @@ public final class PlacementScenario {
 
     private double overBestFixed(Point point) {
         return throughput(point)
-                / Policies.FIXED.stream()
+                / choice.fixed().stream()
                         .mapToDouble(policy -> throughput(new Point(policy, point.rate())))
                         .max()
                         .orElseThrow();
@@ -247,7 +250,7 @@ public final class PlacementScenario {
 
     /** Measures rate by rate, so that the policies which are compared run next to one another in time. */
     private Plot plot(String name, String title, boolean logarithmic, ToDoubleFunction<Point> figure) {
-        List<Plot.Series> lines = Stream.concat(choice.rules().stream(), Policies.FIXED.stream())
+        List<Plot.Series> lines = Stream.concat(choice.rules().stream(), choice.fixed().stream())
                 .distinct()
                 .map(policy -> new Plot.Series(policy, new ArrayList<>()))
                 .toList();

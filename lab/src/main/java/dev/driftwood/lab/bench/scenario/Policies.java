@@ -16,7 +16,6 @@ final class Policies {
     static final String SHIP = "ship";
     static final String PULL = "pull";
     static final String ROUTE = "route";
-    static final List<String> FIXED = List.of(SHIP, PULL, ROUTE);
 
     private Policies() {}
 
