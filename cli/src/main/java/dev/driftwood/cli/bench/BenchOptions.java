@@ -61,6 +61,10 @@ final class BenchOptions {
     @Option(names = "--seed", paramLabel = "N", description = "Of the corpus and the traffic. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+    @Option(names = "--corpus", paramLabel = "DIR", description = "Keep the objects here, for runs with the same seed.")
+    @Nullable
+    Path keptCorpora;
+
     @Option(names = "--objects", paramLabel = "N", description = "Default: 400.")
     @Nullable
     Integer objects;
@@ -114,6 +118,7 @@ final class BenchOptions {
                         Duration.ofSeconds(requireNonNullElse(probeSeconds, scale.probeSeconds())),
                         Duration.ofSeconds(requireNonNullElse(measureSeconds, scale.measureSeconds()))),
                 folder,
+                keptCorpora,
                 line -> System.err.printf("%4.0f s  %s%n", (System.nanoTime() - start) / 1e9, line));
     }
 

@@ -87,7 +87,11 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         private List<Candidate> hopefulBystanders() {
             double toBeat = cost(best());
             return market.recall(allowed(market.bystanders(read.key()))).stream()
-                    .filter(last -> Math.min(cost(last), prices.waitForCore(last) + (double) prices.leg().cpuNanos()) < toBeat)
+                    .filter(last -> Math.min(
+                                    cost(last),
+                                    prices.waitForCore(last)
+                                            + (double) prices.leg().cpuNanos())
+                            < toBeat)
                     .sorted(Comparator.comparingDouble(this::cost))
                     .limit(BYSTANDERS_ASKED)
                     .map(Offer::from)
@@ -99,7 +103,9 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         }
 
         private double cost(Offer offer) {
-            double getThere = offer.from().equals(here.from()) ? 0 : prices.ship(heapBytes, market.nanosPerByteTo(offer.from().node()));
+            double getThere = offer.from().equals(here.from())
+                    ? 0
+                    : prices.ship(heapBytes, market.nanosPerByteTo(offer.from().node()));
             return getThere + prices.run(offer, holdersWait());
         }
 
@@ -112,7 +118,9 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         }
 
         private List<Candidate> allowed(List<Candidate> candidates) {
-            return candidates.stream().filter(each -> journey.mayGoTo(each.node())).toList();
+            return candidates.stream()
+                    .filter(each -> journey.mayGoTo(each.node()))
+                    .toList();
         }
     }
 }

@@ -41,7 +41,7 @@ public record FixedPlace(Policy policy, Market market, Demand demand) implements
         if (moves(read, journey) && !(here.quote().getHasBytes() && prices.run(here) == 0)) {
             List<Candidate> holders = holders(read.key(), journey);
             List<Offer> offers = new ArrayList<>(here.quote().getHasBytes() ? List.of(here) : List.of());
-offers.addAll(prices.offersOf(holders, read, market));
+            offers.addAll(prices.offersOf(holders, read, market));
             best = offers.stream().min(Comparator.comparingDouble(prices::run)).orElse(here);
         }
         demand.placed(journey.code(), read.key(), prices.leg(), prices.queueing(best));

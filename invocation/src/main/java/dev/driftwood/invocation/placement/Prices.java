@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.placement;
 
-import dev.driftwood.invocation.placement.Market.Candidate;
 import dev.driftwood.continuation.Effect;
-import java.util.List;
+import dev.driftwood.invocation.placement.Market.Candidate;
 import dev.driftwood.invocation.placement.Market.Offer;
 import dev.driftwood.invocation.wire.Quote;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * What a leg costs in each place, in nanoseconds: the time that it loses, and a toll for what it takes from others.

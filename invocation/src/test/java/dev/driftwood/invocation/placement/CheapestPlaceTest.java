@@ -174,7 +174,11 @@ class CheapestPlaceTest {
 
         @Override
         public long usualWaitNanos() {
-            return (long) (1e6 * waitMillis.values().stream().mapToInt(wait -> wait).average().orElse(0));
+            return (long) (1e6
+                    * waitMillis.values().stream()
+                            .mapToInt(wait -> wait)
+                            .average()
+                            .orElse(0));
         }
 
         @Override

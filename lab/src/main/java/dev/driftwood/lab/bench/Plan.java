@@ -5,15 +5,23 @@ import dev.driftwood.lab.media.MixSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a benchmark is told.
  *
  * @param cacheShare the part of the corpus that one node may cache
  * @param folder for the corpus and a local cluster. Only the nodes' logs are left in it
+ * @param keptCorpora where a corpus is left for later runs with the same seed; null to make it afresh
  */
 public record Plan(
-        CorpusSpec corpus, MixSpec mix, double cacheShare, Timing timing, Path folder, Consumer<String> progress) {
+        CorpusSpec corpus,
+        MixSpec mix,
+        double cacheShare,
+        Timing timing,
+        Path folder,
+        @Nullable Path keptCorpora,
+        Consumer<String> progress) {
     /**
      * @param warmUp at most
      * @param probe each step of a search for goodput
@@ -22,11 +30,11 @@ public record Plan(
     public record Timing(Duration warmUp, int probes, Duration probe, Duration measure) {}
 
     public Plan withMix(MixSpec other) {
-        return new Plan(corpus, other, cacheShare, timing, folder, progress);
+        return new Plan(corpus, other, cacheShare, timing, folder, keptCorpora, progress);
     }
 
     /** For a second cluster in the same benchmark. */
     public Plan another(String name, CorpusSpec otherCorpus, double otherCacheShare) {
-        return new Plan(otherCorpus, mix, otherCacheShare, timing, folder.resolve(name), progress);
+        return new Plan(otherCorpus, mix, otherCacheShare, timing, folder.resolve(name), null, progress);
     }
 }

@@ -224,7 +224,10 @@ public final class Rig {
         plan.progress()
                 .accept("making " + plan.corpus().objects() + " objects from seed "
                         + plan.corpus().seed());
-        return Corpus.generate(plan.corpus(), plan.folder().resolve("corpus"));
+        Path kept = plan.keptCorpora();
+        return kept == null
+                ? Corpus.generate(plan.corpus(), plan.folder().resolve("corpus"))
+                : Corpus.kept(plan.corpus(), kept.toAbsolutePath());
     }
 
     /** Ends the local cluster, and removes the gigabytes, even after a Ctrl-C. */

@@ -38,7 +38,9 @@ public record Run(
 
     /** For each success, by the kernel's counters. For a service other than the nodes, that takes cores of its own. */
     public double cpuMs() {
-        return usage == null || (usage.busyMs().isEmpty() && all.guestCpuMs() == 0) ? Double.NaN : (double) usage.allCpuMs() / all.succeeded();
+        return usage == null || (usage.busyMs().isEmpty() && all.guestCpuMs() == 0)
+                ? Double.NaN
+                : (double) usage.allCpuMs() / all.succeeded();
     }
 
     String summary() {

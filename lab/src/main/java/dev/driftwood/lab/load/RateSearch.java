@@ -13,11 +13,11 @@ import java.util.function.DoublePredicate;
  * @param confirm the same, for longer
  */
 public record RateSearch(int probes, DoublePredicate probe, DoublePredicate confirm) {
-    /** Queues grow steeply near saturation, so the answer is seldom above this share of it. */
-    private static final double FIRST_GUESS = 0.6;
+    /** Of the saturated throughput. A cluster whose cores are evenly used holds more, and is searched more finely. */
+    private static final double FIRST_GUESS = 0.8;
 
-    private static final double FIRST_STEP_DOWN = 0.1;
-    private static final int MAX_CONFIRMATIONS = 4;
+    private static final double FIRST_STEP_DOWN = 0.05;
+    private static final int MAX_CONFIRMATIONS = 5;
 
     /** The rate of the last run of {@code confirm}, if the cluster kept up in it. */
     public OptionalDouble below(double saturated) {

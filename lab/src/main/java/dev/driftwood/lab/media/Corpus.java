@@ -7,6 +7,7 @@ import dev.driftwood.lab.media.MediaObject.Kind;
 import dev.driftwood.lab.media.synthesis.Clips;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.lab.media.synthesis.Recordings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * Media objects as files, each at its name under {@code folder}. All differ, and the same seed gives the same ones.
@@ -30,6 +32,8 @@ public record Corpus(Path folder, List<MediaObject> objects) {
     private static final int MEDIAN_SIZED_PHOTOS = 8;
 
     private record Order(String name, Kind kind, long seed, long bytes) {}
+
+    private record Listed(String name, Kind kind, long lengthNanos) {}
 
     public static Corpus generate(CorpusSpec spec, Path folder) {
         return generate(spec, folder, _ -> {});
@@ -51,6 +55,28 @@ public record Corpus(Path folder, List<MediaObject> objects) {
             objects.add(photoList(folder, name("sheet", rank, "json"), drawPhotos(photos, random)));
         }
         return new Corpus(folder, List.copyOf(objects));
+    }
+
+    /** The corpus that an earlier call left under {@code shelf}, or else a new one, which is left there. */
+    public static Corpus kept(CorpusSpec spec, Path shelf) {
+        Path folder =
+                shelf.resolve("%d-%d-%d-%s".formatted(spec.seed(), spec.objects(), spec.medianBytes(), spec.sigma()));
+        Path index = folder.resolve("index.json");
+        if (!Files.exists(index)) {
+            Json.write(
+                    index,
+                    generate(spec, folder).objects().stream()
+                            .map(object -> new Listed(
+                                    object.name(),
+                                    object.kind(),
+                                    object.length().toNanos()))
+                            .toList());
+        }
+        return new Corpus(
+                folder,
+                Stream.of(Json.read(index, Listed[].class))
+                        .map(each -> describe(folder, each.name(), each.kind(), Duration.ofNanos(each.lengthNanos())))
+                        .toList());
     }
 
     public List<MediaObject> of(Kind kind) {

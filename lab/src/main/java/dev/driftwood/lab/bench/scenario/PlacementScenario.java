@@ -68,7 +68,7 @@ public final class PlacementScenario {
     private final Traffic traffic;
     private final Choice choice;
     private final ReachReport.Builder report;
-    private final Map<Point, Run> saturated = new HashMap<>();
+    private final Map<Point, List<Run>> saturated = new HashMap<>();
 
     private PlacementScenario(Rig rig, Choice choice, ReachReport.Builder report) {
         this.rig = rig;
@@ -95,6 +95,10 @@ public final class PlacementScenario {
         // Under pull every node runs every function, so that no rule later meets a node that is still cold.
         Policies.use(rig, PULL);
         rig.warmUp(traffic);
+        for (String rule : choice.rules()) {
+            Policies.use(rig, rule);
+            trials.settle("warm-up of " + rule, traffic, rig.plan().timing().measure());
+        }
         for (Row row : choice.rows()) {
             switch (row) {
                 case SWEEP -> sweep();
@@ -112,13 +116,19 @@ public final class PlacementScenario {
         return report.add(rig);
     }
 
+    /** The rules run both before the fixed policies and after them, so that a cluster's drift favours neither. */
     private void sweep() {
+        for (LinkRate rate : choice.rates()) {
+            Stream.of(choice.rules(), choice.fixed(), choice.rules().reversed())
+                    .flatMap(List::stream)
+                    .forEach(policy -> saturate(new Point(policy, rate)));
+        }
         report.add(plot("placement-throughput", "Saturated throughput, invocations a second", false, this::throughput));
         report.add(plot(
                 "placement-bytes",
                 "KiB across racks for each invocation, at saturation",
                 true,
-                point -> saturate(point).bytesAcrossRacks() / 1024));
+                point -> atSaturation(point, Run::bytesAcrossRacks) / 1024));
         for (String rule : choice.rules()) {
             List<Point> points =
                     choice.rates().stream().map(rate -> new Point(rule, rate)).toList();
@@ -185,14 +195,17 @@ public final class PlacementScenario {
         }
     }
 
-    /** The steady figures come from runs of their own, or a rule that never recovered would match itself. */
+    /**
+     * The steady figures come from runs of their own, or a rule that never recovered would match itself. Later stages
+     * draw other calls than those runs did, so what is compared is the work done and not the count.
+     */
     private void uplinksChange() {
         List<LinkRate> stages = List.of(WIDE, THIN, WIDE);
         int stage = (int) rig.plan().timing().measure().toSeconds();
         var lines = new ArrayList<Plot.Series>();
         for (String rule : choice.rules()) {
             List<Double> steady = stages.stream()
-                    .map(rate -> throughput(new Point(rule, rate)))
+                    .map(rate -> atSaturation(new Point(rule, rate), Run::nativeCores))
                     .toList();
             var timeline = new Timeline(runThrough(rule, stages, stage));
             for (int i = 1; i < stages.size(); i++) {
@@ -203,7 +216,11 @@ public final class PlacementScenario {
                         secondsToReach(timeline, RECOVERED_SHARE * steady.get(i), i * stage, stage),
                         10));
             }
-            lines.add(timeline.series(rule, Send::succeeded, stage * stages.size()));
+            lines.add(new Plot.Series(
+                    rule,
+                    IntStream.range(0, stage * stages.size())
+                            .mapToObj(s -> timeline.nativeCores(s, s + 1))
+                            .toList()));
             lines.add(new Plot.Series(
                     "when steady",
                     steady.stream()
@@ -212,7 +229,7 @@ public final class PlacementScenario {
         }
         report.add(new Plot(
                 "placement-change",
-                "Invocations a second while the uplinks go through " + stages,
+                "Work done, in native cores, while the uplinks go through " + stages,
                 "seconds",
                 Timeline.labels(stage * stages.size()),
                 false,
@@ -236,8 +253,8 @@ public final class PlacementScenario {
     /** To the end of the first window from which the rest of the stage also averages the target. */
     private static double secondsToReach(Timeline timeline, double target, int begin, int length) {
         return IntStream.rangeClosed(0, length - RECOVERY_WINDOW_SECONDS)
-                .filter(s -> timeline.rate(Send::succeeded, begin + s, begin + s + RECOVERY_WINDOW_SECONDS) >= target
-                        && timeline.rate(Send::succeeded, begin + s, begin + length) >= target)
+                .filter(s -> timeline.nativeCores(begin + s, begin + s + RECOVERY_WINDOW_SECONDS) >= target
+                        && timeline.nativeCores(begin + s, begin + length) >= target)
                 .mapToDouble(s -> s + RECOVERY_WINDOW_SECONDS)
                 .findFirst()
                 .orElse(Double.POSITIVE_INFINITY);
@@ -262,14 +279,20 @@ public final class PlacementScenario {
     }
 
     private double throughput(Point point) {
-        return saturate(point).correctPerSecond();
+        return atSaturation(point, Run::correctPerSecond);
     }
 
-    private Run saturate(Point point) {
-        return saturated.computeIfAbsent(point, _ -> {
-            moveTo(point);
-            return trials.saturate(point.toString(), traffic);
-        });
+    /** The mean over the point's runs, of which one is made now if there is none. */
+    private double atSaturation(Point point, ToDoubleFunction<Run> figure) {
+        return (saturated.containsKey(point) ? saturated.get(point) : saturate(point))
+                .stream().mapToDouble(figure).average().orElseThrow();
+    }
+
+    private List<Run> saturate(Point point) {
+        moveTo(point);
+        List<Run> runs = saturated.computeIfAbsent(point, _ -> new ArrayList<>());
+        runs.add(trials.saturate(point.toString(), traffic));
+        return runs;
     }
 
     private Run atRate(Point point, double rate) {
