@@ -13,6 +13,7 @@ import java.util.Optional;
 public record ControlGroup(String folder) {
     private static final Path ROOT = Path.of("/sys/fs/cgroup");
     private static final boolean VERSION_2 = Files.exists(ROOT.resolve("cgroup.controllers"));
+    private static final String HANDED_DOWN = "cgroup.subtree_control";
     private static final Duration EMPTYING_WAIT = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
 
@@ -48,6 +49,7 @@ public record ControlGroup(String folder) {
 
     /** Caps resident memory, the page cache included. A process that needs more is killed rather than swapped. */
     public void capMemory(ByteSize cap) {
+        enable("memory");
         write(VERSION_2 ? "memory.max" : "memory.limit_in_bytes", cap.bytes());
         String swap = VERSION_2 ? "memory.swap.max" : "memory.swappiness";
         if (Files.exists(Path.of(folder, swap))) {
@@ -59,10 +61,23 @@ public record ControlGroup(String folder) {
     public void capDisk(Path file, Optional<ByteSize> reads, Optional<ByteSize> writes) {
         String device = diskUnder(file);
         if (VERSION_2) {
+            enable("io");
             write("io.max", device + " rbps=" + cap(reads, "max") + " wbps=" + cap(writes, "max"));
         } else {
             write("blkio.throttle.read_bps_device", device + " " + cap(reads, "0"));
             write("blkio.throttle.write_bps_device", device + " " + cap(writes, "0"));
+        }
+    }
+
+    /** In version 2 a group has a controller only if every group above it hands that down, and few do for disks. */
+    private void enable(String controller) {
+        Path parent = Path.of(folder).resolveSibling("");
+        if (VERSION_2 && parent.startsWith(ROOT)) {
+            var above = new ControlGroup(parent.toString());
+            above.enable(controller);
+            if (!Folders.read(parent.resolve(HANDED_DOWN)).contains(controller)) {
+                above.write(HANDED_DOWN, "+" + controller);
+            }
         }
     }
 
