@@ -47,6 +47,7 @@ final class CallingConnection extends Connection {
     /** Written by the event loop, and read by the caller once {@code ended} opens. */
     private static final class Call {
         final CountDownLatch ended = new CountDownLatch(1);
+        final Deadline patience;
         final Deadline deadline;
         Head head = Head.getDefaultInstance();
         long repliedAt;
@@ -56,12 +57,17 @@ final class CallingConnection extends Connection {
 
         boolean hasExpired;
 
-        Call(Deadline deadline) {
+        Call(Deadline patience, Deadline deadline) {
+            this.patience = patience;
             this.deadline = deadline;
         }
 
         boolean isImminent() {
             return deadline.remainingNanos() < IMMINENT_NANOS;
+        }
+
+        boolean isArriving() {
+            return reply != null && !reply.isWhole();
         }
 
         void expire() {
@@ -88,16 +94,16 @@ final class CallingConnection extends Connection {
         return !calls.isEmpty();
     }
 
-    <Q extends MessageLite, R extends MessageLite> Parcel<R> call(Rpc<Q, R> rpc, Parcel<Q> request, Deadline deadline)
-            throws CallFailed {
+    <Q extends MessageLite, R extends MessageLite> Parcel<R> call(
+            Rpc<Q, R> rpc, Parcel<Q> request, Deadline patience, Deadline deadline) throws CallFailed {
         long id = lastCall.incrementAndGet();
-        var call = new Call(deadline);
+        var call = new Call(patience, deadline);
         calls.put(id, call);
         try {
             markAs(rpc.lane());
             expectAnswer();
             var head = Head.newBuilder().setRpc(rpc.name()).setTimeoutNanos(deadline.remainingNanos());
-            if (!send(id, head, request, deadline)) {
+            if (!send(id, head, request, patience)) {
                 throw new CallFailed.NotSent(describe(rpc, isOpen() ? "it is not reading" : "the connection closed"));
             }
             if (!awaitEnd(call)) {
@@ -117,7 +123,7 @@ final class CallingConnection extends Connection {
     /** Returns false if the deadline came first. */
     private static boolean awaitEnd(Call call) throws InterruptedException {
         if (call.isImminent()) {
-            return call.ended.await(call.deadline.remainingNanos(), NANOSECONDS);
+            return call.ended.await(call.deadline.remainingNanos(), NANOSECONDS) && !call.hasExpired;
         }
         call.ended.await();
         return !call.hasExpired;
@@ -213,8 +219,12 @@ final class CallingConnection extends Connection {
             silentTicks = 0;
             return;
         }
+        boolean isBackedUp =
+                silentTicks < TICKS_TO_SUSPECT && calls.values().stream().anyMatch(Call::isArriving);
         for (Call call : calls.values()) {
-            if (call.isImminent()) {
+            if (call.patience.hasPassed() && !isBackedUp) {
+                call.expire();
+            } else if (call.isImminent()) {
                 var _ = channel.eventLoop().schedule(call::expire, call.deadline.remainingNanos(), NANOSECONDS);
             }
         }

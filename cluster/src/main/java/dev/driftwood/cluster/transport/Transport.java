@@ -112,17 +112,26 @@ public final class Transport implements AutoCloseable {
 
     public <Q extends MessageLite, R extends MessageLite> Parcel<R> callParcel(
             NodeId node, Rpc<Q, R> rpc, Parcel<Q> request, Deadline deadline) throws CallFailed {
+        return callParcel(node, rpc, request, deadline, deadline);
+    }
+
+    /**
+     * Gives up on the node once {@code patience} has passed, unless replies from it are queued on the way here. Then it is
+     * the link that is slow, and asking elsewhere would only add to what the link must carry.
+     */
+    public <Q extends MessageLite, R extends MessageLite> Parcel<R> callParcel(
+            NodeId node, Rpc<Q, R> rpc, Parcel<Q> request, Deadline patience, Deadline deadline) throws CallFailed {
         if (node.equals(self())) {
             return services.answerOwn(rpc, request, sockets.self(), deadline);
         }
         Route route = routeTo(node).orElseThrow(() -> new CallFailed.NotSent("no address is known for " + node));
-        return callAlong(route, rpc, request, deadline);
+        return callAlong(route, rpc, request, patience, deadline);
     }
 
     /** Calls whoever listens at the address. This is for finding the cluster, before ids are known. */
     public <Q extends MessageLite, R extends MessageLite> R call(
             Address address, Rpc<Q, R> rpc, Q request, Deadline deadline) throws CallFailed {
-        return callAlong(new Route(address, null), rpc, Parcel.of(request), deadline)
+        return callAlong(new Route(address, null), rpc, Parcel.of(request), deadline, deadline)
                 .message();
     }
 
@@ -157,11 +166,11 @@ public final class Transport implements AutoCloseable {
     }
 
     private <Q extends MessageLite, R extends MessageLite> Parcel<R> callAlong(
-            Route route, Rpc<Q, R> rpc, Parcel<Q> request, Deadline deadline) throws CallFailed {
+            Route route, Rpc<Q, R> rpc, Parcel<Q> request, Deadline patience, Deadline deadline) throws CallFailed {
         if (closed || deadline.hasPassed()) {
             throw new CallFailed.NotSent(closed ? "this node is closing" : "no time is left for " + rpc.name());
         }
-        return peerAt(route, rpc.lane()).connection(rpc.lane(), deadline).call(rpc, request, deadline);
+        return peerAt(route, rpc.lane()).connection(rpc.lane(), patience).call(rpc, request, patience, deadline);
     }
 
     private Peer peerAt(Route route, Lane lane) {

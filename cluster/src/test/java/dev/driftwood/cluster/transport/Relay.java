@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -16,6 +17,7 @@ final class Relay implements AutoCloseable {
     private final ByteArrayOutputStream overheard = new ByteArrayOutputStream();
     private volatile int generation;
     private volatile boolean cut;
+    private volatile Duration perBuffer = Duration.ZERO;
 
     Relay(Address target) throws IOException {
         Thread.startVirtualThread(() -> accept(target));
@@ -28,6 +30,11 @@ final class Relay implements AutoCloseable {
     /** All that diallers have sent. */
     byte[] overheard() {
         return overheard.toByteArray();
+    }
+
+    /** To under a megabyte a second. */
+    void slowDown() {
+        perBuffer = Duration.ofMillis(10);
     }
 
     void cut() {
@@ -69,8 +76,9 @@ final class Relay implements AutoCloseable {
             for (int read; (read = from.getInputStream().read(buffer)) > 0 && !cut && born == generation; ) {
                 tap.write(buffer, 0, read);
                 to.getOutputStream().write(buffer, 0, read);
+                Thread.sleep(perBuffer);
             }
-        } catch (IOException _) {
+        } catch (IOException | InterruptedException _) {
             // Closed.
         }
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -266,6 +267,55 @@ class TransportTest {
 
     private double dialledByServer() {
         return serverMeters.get("driftwood.transport.connections").gauge().value();
+    }
+
+    @Test
+    void patienceRunsOutOnASlowHandlerButNotOnASlowLink() throws Exception {
+        var never = new CompletableFuture<Void>();
+        server.serveParcels(CUSTOM, (request, _) -> {
+            if (!request.message().equals(HELLO)) {
+                never.get();
+            }
+            return new Parcel<>(HELLO, ByteBuffer.allocate(2 * MIB));
+        });
+        try (var link = new Relay(server.address())) {
+            directory.put(server.self(), link.address());
+            client.call(server.self(), BULK_ECHO, HELLO, soon());
+            link.slowDown();
+            Duration patience = Duration.ofSeconds(1);
+            var distant = Deadline.after(Duration.ofDays(1));
+
+            var reply = client.callParcel(server.self(), CUSTOM, Parcel.of(HELLO), Deadline.after(patience), distant);
+
+            assertThat(reply.attachment().remaining()).isEqualTo(2 * MIB);
+            var stuck = Parcel.of(StringValue.of("stuck"));
+            assertThatThrownBy(() -> client.callParcel(server.self(), CUSTOM, stuck, Deadline.after(patience), distant))
+                    .isInstanceOf(CallFailed.NoReply.class);
+        } finally {
+            never.complete(null);
+        }
+    }
+
+    @Test
+    void callsThatMeetTheClosingFailAsCallsDo() throws Exception {
+        for (int i = 0; i < 20; i++) {
+            Transport closing = start(new NodeId("closing", i), 0, SECRET);
+            int before = echoes.get();
+            List<Future<?>> callers = IntStream.range(0, 16)
+                    .<Future<?>>mapToObj(_ -> threads.submit(() -> {
+                        while (true) {
+                            closing.call(server.self(), ECHO, HELLO, soon());
+                        }
+                    }))
+                    .toList();
+            await().pollInterval(Duration.ofMillis(5)).atMost(PATIENCE).until(() -> echoes.get() > before + 100);
+
+            closing.close();
+
+            for (Future<?> caller : callers) {
+                assertThatThrownBy(caller::get).hasCauseInstanceOf(CallFailed.class);
+            }
+        }
     }
 
     private double inboundBulkBytes() {

@@ -1,10 +1,12 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.read.ObjectReader;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +16,14 @@ final class SliceChannel implements ReadableByteChannel {
     /** The most that is asked of a holder at once, and so the most that is in memory on the way here. */
     static final int BUFFER_BYTES = 1024 * 1024;
 
+    /** A failure midway throws away all that has been moved, and a download can no longer even say why. */
+    private static final Duration PATIENCE_MIDWAY = Duration.ofSeconds(30);
+
     private final ObjectStore store;
     private final ArrayDeque<Slice> slices;
     private @Nullable ObjectReader reader;
     private long doneInSlice;
+    private boolean hasBegun;
 
     SliceChannel(ObjectStore store, List<Slice> slices) {
         this.store = store;
@@ -39,7 +45,11 @@ final class SliceChannel implements ReadableByteChannel {
             reader = store.reader(slice.object().name(), slice.object().version());
         }
         int wanted = (int) Math.min(Math.min(into.remaining(), BUFFER_BYTES), slice.length() - doneInSlice);
-        int count = reader.read(slice.offset() + doneInSlice, into.slice(into.position(), wanted), Api.deadline());
+        int count = reader.read(
+                slice.offset() + doneInSlice,
+                into.slice(into.position(), wanted),
+                hasBegun ? Deadline.after(PATIENCE_MIDWAY) : Api.deadline());
+        hasBegun = true;
         if (count != wanted) {
             throw new IllegalStateException(slice + " ended after " + (doneInSlice + count) + " bytes");
         }

@@ -103,22 +103,23 @@ public final class Puller {
     public Optional<ByteBuffer> pullCopy(NodeId node, PullRange range, Deadline deadline) {
         return liveness.isSuspect(node)
                 ? Optional.empty()
-                : ask(node, range, deadline.atMost(PATIENCE_WITH_A_COPY)).bytes();
+                : ask(node, range, PATIENCE_WITH_A_COPY, deadline).bytes();
     }
 
     private Answer askHolder(NodeId holder, PullRange range, Deadline deadline) {
         long patience = Math.max(LEAST_PATIENCE.toNanos(), delayOf(holder).toNanos() * PATIENCE_IN_USUAL_DELAYS);
         long start = System.nanoTime();
-        Answer answer = ask(holder, range, deadline.atMost(Duration.ofNanos(patience)));
+        Answer answer = ask(holder, range, Duration.ofNanos(patience), deadline);
         // Quick to rise and slow to fall.
         long took = System.nanoTime() - start;
         delays.put(holder, Duration.ofNanos(Math.max(took, (delayOf(holder).toNanos() * 3 + took) / 4)));
         return answer;
     }
 
-    private Answer ask(NodeId node, PullRange range, Deadline deadline) {
+    private Answer ask(NodeId node, PullRange range, Duration patience, Deadline deadline) {
         try (Link.Transfer transfer = liveness.linkTo(node).begin(range.getLength())) {
-            Parcel<FileReply> reply = transport.callParcel(node, FileService.PULL, Parcel.of(range), deadline);
+            Parcel<FileReply> reply =
+                    transport.callParcel(node, FileService.PULL, Parcel.of(range), deadline.atMost(patience), deadline);
             ByteBuffer bytes = reply.attachment();
             if (bytes.remaining() != range.getLength()
                     || FileService.crcOf(bytes) != reply.message().getCrc32C()) {
