@@ -21,11 +21,13 @@ import java.util.function.Supplier;
  * Gives functions turns on this node's cores. A turn lasts until the next effect, so a parked function holds no thread.
  *
  * <p>Turns that are expected to be short have a lane of their own. In each lane, one turn runs for each core, earliest
- * due first. Guest code cannot be interrupted, so a turn that outlasts its {@link #SLICE} gives up its place in the lane
- * and carries on beside the next, and the kernel shares the core between them.
+ * due first. Guest code cannot be interrupted, so a turn that outlasts its {@link #SLICE} lets a more urgent one start
+ * beside it, and the kernel shares the core between them. It keeps the others out for its {@link #TENURE}: sharing
+ * makes everything that runs late, and gains nothing for what was due later anyway.
  */
 public final class WorkerPool implements Workers, Admission.Cores {
     private static final Duration SLICE = Duration.ofMillis(50);
+    private static final Duration TENURE = Duration.ofMillis(250);
 
     /**
      * Most functions are due the same time after they began, so the oldest goes first, and one that visits many nodes
@@ -60,9 +62,9 @@ public final class WorkerPool implements Workers, Admission.Cores {
 
     public WorkerPool(int cores) {
         this.cores = cores;
-        longLane = new Lane(3 * cores);
+        longLane = new Lane(3 * cores, TENURE);
         // Functions that have never run before start here, and any number of them may turn out to be long.
-        shortLane = new Lane(Math.max(64, 4 * cores));
+        shortLane = new Lane(Math.max(64, 4 * cores), SLICE);
     }
 
     @Override
@@ -127,11 +129,13 @@ public final class WorkerPool implements Workers, Admission.Cores {
 
     private final class Lane {
         final int maxRunning;
+        final long tenureNanos;
         final PriorityQueue<Turn> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.dueAt - b.dueAt));
         final List<Turn> running = new ArrayList<>();
         long waitingNanos;
 
-        Lane(int maxRunning) {
+        Lane(int maxRunning, Duration tenure) {
+            this.tenureNanos = tenure.toNanos();
             this.maxRunning = maxRunning;
         }
 
@@ -141,7 +145,7 @@ public final class WorkerPool implements Workers, Admission.Cores {
         }
 
         void startWhatFits(long now) {
-            while (!waiting.isEmpty() && running.size() < maxRunning && withinSlice(now) < cores) {
+            while (!waiting.isEmpty() && running.size() < maxRunning && inTheWayOf(waiting.element(), now) < cores) {
                 Turn turn = waiting.remove();
                 waitingNanos -= turn.expectedNanos;
                 turn.startedAt = now;
@@ -163,6 +167,15 @@ public final class WorkerPool implements Workers, Admission.Cores {
                 running.remove(turn);
                 dispatch();
             }
+        }
+
+        private int inTheWayOf(Turn next, long now) {
+            int count = 0;
+            for (Turn turn : running) {
+                long keepsItsPlace = turn.dueAt - next.dueAt <= 0 ? tenureNanos : SLICE.toNanos();
+                count += now - turn.startedAt < keepsItsPlace ? 1 : 0;
+            }
+            return count;
         }
 
         int withinSlice(long now) {

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +45,32 @@ class WorkerPoolTest {
 
         assertThat(pool.run(attempt(Duration.ofMillis(1)), () -> Step.Abandoned.CANCELLED))
                 .isNotNull();
+    }
+
+    @Test
+    void aFunctionThatBeganEarlierGoesFirstThoughItCameLastAndIsLonger() throws InterruptedException {
+        var release = new CompletableFuture<Step>();
+        startEndless(2, Duration.ofSeconds(5));
+        Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
+            started.release();
+            return release.join();
+        }));
+        started.acquire(3);
+
+        var first = new CompletableFuture<Attempt>();
+        Attempt older = attempt(Duration.ofMillis(400));
+        for (Attempt each : List.of(attempt(Duration.ofMillis(30)), older)) {
+            Thread waiter = Thread.startVirtualThread(() -> pool.run(each, () -> {
+                first.complete(each);
+                return end.join();
+            }));
+            while (waiter.getState() != Thread.State.WAITING) {
+                Thread.onSpinWait();
+            }
+        }
+        release.complete(Step.Abandoned.CANCELLED);
+
+        assertThat(first.join()).isSameAs(older);
     }
 
     @Test
