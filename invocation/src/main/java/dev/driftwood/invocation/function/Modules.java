@@ -56,6 +56,7 @@ public final class Modules implements AutoCloseable {
         this.store = store;
         this.nativeBuilds =
                 engine == EngineChoice.NATIVE ? Optional.of(new NativeBuilds(store, cores)) : Optional.empty();
+        nativeBuilds.ifPresent(builds -> builds.preload(loaded.asMap()::containsKey, this::keep));
     }
 
     /** Prepares the module, checks that it loads, and saves it. The result says where it is. */
@@ -75,6 +76,10 @@ public final class Modules implements AutoCloseable {
     public LoadedFunction load(Code code) throws InvalidModuleException {
         var loading = loaded.get(code.getHash(), (_, _) -> run(fetchers, () -> fetchAndLoad(code)));
         return await(loading).function();
+    }
+
+    private void keep(String hash, NativeBuilds.Found built) {
+        var _ = loaded.asMap().putIfAbsent(hash, CompletableFuture.completedFuture(new Loaded(built.function(), built.bytes())));
     }
 
     private Loaded fetchAndLoad(Code code) throws InvalidModuleException {

@@ -20,7 +20,13 @@ import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,6 +54,9 @@ final class NativeBuilds implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(8);
+    /** On average. Nodes draw their own, so that they do not all fetch a new build at once. */
+    private static final Duration PRELOAD_PAUSE = Duration.ofSeconds(5);
+
     private static final Duration CLAIM = Duration.ofSeconds(15);
     private static final Duration RENEWAL = Duration.ofSeconds(4);
     /** A claim is left standing this long on a module that did not compile, so that every node does not try it. */
@@ -58,6 +67,7 @@ final class NativeBuilds implements AutoCloseable {
     private final ObjectStore store;
     private final NativeEngine engine;
     private final FunctionRuntime runtime;
+    private final RecentBuilds recent;
     /** One module at a time, and none without the tools. */
     private final Semaphore mayCompile;
 
@@ -69,6 +79,7 @@ final class NativeBuilds implements AutoCloseable {
         this.store = store;
         this.engine = new NativeEngine(Math.ceilDiv(cores, 2));
         this.runtime = new FunctionRuntime(engine, WrittenPages.best());
+        this.recent = new RecentBuilds(store, engine.name());
         this.mayCompile = new Semaphore(NativeEngine.canCompile() ? 1 : 0);
         if (mayCompile.availablePermits() == 0) {
             LOG.info(
@@ -93,6 +104,40 @@ final class NativeBuilds implements AutoCloseable {
         var whileInUse = new WeakReference<>(function);
         watchers.execute(() -> watch(hash, prepared, whileInUse));
         return function;
+    }
+
+    /** From now on, hands over each of the {@link RecentBuilds} once, unless it is loaded already. */
+    void preload(Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
+        watchers.execute(() -> {
+            var seen = new HashSet<RecentBuilds.Build>();
+            try {
+                while (true) {
+                    Thread.sleep(PRELOAD_PAUSE.dividedBy(2).plusMillis(ThreadLocalRandom.current().nextLong(PRELOAD_PAUSE.toMillis())));
+                    preloadUnseen(seen, isLoaded, keep);
+                }
+            } catch (InterruptedException _) {
+                // The node is stopping.
+            }
+        });
+    }
+
+    private void preloadUnseen(Set<RecentBuilds.Build> seen, Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
+        try {
+            List<RecentBuilds.Build> builds = recent.list();
+            seen.retainAll(builds);
+            for (RecentBuilds.Build build : builds) {
+                if (!seen.contains(build) && !isLoaded.test(build.hash())) {
+                    try {
+                        load(build.hash(), Deadline.after(PATIENCE)).ifPresent(found -> keep.accept(build.hash(), found));
+                    } catch (InvalidModuleException e) {
+                        LOG.warn("Module {} cannot be preloaded: {}", build.hash(), e.getMessage());
+                    }
+                }
+                seen.add(build);
+            }
+        } catch (StoreException e) {
+            LOG.debug("Cannot reach the recent builds", e);
+        }
     }
 
     @Override
@@ -126,6 +171,7 @@ final class NativeBuilds implements AutoCloseable {
             if (inUse != null) {
                 found.ifPresent(faster -> inUse.replaceWith(faster.function()));
             }
+            found.ifPresent(faster -> recent.add(new RecentBuilds.Build(hash, faster.bytes())));
             return found.isPresent();
         } catch (StoreException e) {
             LOG.debug("Cannot reach the native code of module {}", hash, e);

@@ -10,6 +10,7 @@ import dev.driftwood.lab.client.Stocking;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,16 @@ class NativeEngineTest {
         assertThat(sample(cluster, first)).isEqualTo(expected);
         await().atMost(PATIENCE).until(() -> first.log().contains(NATIVE));
         assertThat(first.log()).containsOnlyOnce(COMPILING);
+    }
+
+    @Test
+    void aNodeLoadsANewFunctionBeforeItIsFirstCalled() {
+        LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1));
+
+        new Stocking(List.of(cluster.node("s0").client()))
+                .deploy(Map.of("sample", Objects.requireNonNull(Checkout.shippedFunctions().get("sample"))));
+
+        await().atMost(PATIENCE).until(() -> cluster.node("c0").log().contains(NATIVE));
     }
 
     /** With a cache of its own, so that it can get native code only from the store or by compiling. */

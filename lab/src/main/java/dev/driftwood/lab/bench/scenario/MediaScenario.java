@@ -30,6 +30,7 @@ public final class MediaScenario {
         OUTSIDE,
         QUIET,
         GOODPUT,
+        FIRST,
         KILL
     }
 
@@ -66,6 +67,7 @@ public final class MediaScenario {
                         case GOODPUT ->
                             List.of(Finding.atLeast(
                                     "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 55));
+                        case FIRST -> new FirstCalls(rig).run();
                         case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
                     });
         }

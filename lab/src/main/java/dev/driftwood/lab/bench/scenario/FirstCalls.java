@@ -1,0 +1,150 @@
+package dev.driftwood.lab.bench.scenario;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.lab.Checkout;
+import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.bench.Rig;
+import dev.driftwood.lab.bench.Traffic;
+import dev.driftwood.lab.bench.report.Finding;
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.load.Call;
+import dev.driftwood.lab.load.Send;
+import dev.driftwood.lab.media.Job;
+import dev.driftwood.lab.media.MediaObject;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/**
+ * Deploys thumbnail functions that no node has seen on a warm cluster, and calls each once through every node. One is
+ * called at once, on the JVM engine. The other is called when the cluster has compiled it.
+ */
+final class FirstCalls {
+    private static final Duration COMPILING = Duration.ofMinutes(15);
+    /** Nodes look for new builds every few seconds. */
+    private static final Duration SPREADING = Duration.ofSeconds(10);
+
+    private static final Pattern NATIVE = Pattern.compile("runs as native code");
+    private static final String PART_OF_A_MESSAGE = "must be four fractions";
+    private static final int MEDIAN_SIZED_PHOTOS = 5;
+    private static final int WARM_CALLS = 3;
+    private static final int MOST_OVER_WARM = 3;
+
+    private record Renamed(String function, Call call) implements Call {
+        @Override
+        public String arguments() {
+            return call.arguments();
+        }
+
+        @Override
+        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
+            return call.findFault(reply, client);
+        }
+    }
+
+    private record Waits(double firstMs, double warmMs) {
+        double ratio() {
+            return firstMs / warmMs;
+        }
+    }
+
+    private final Rig rig;
+    private final List<LabNode> nodes;
+
+    FirstCalls(Rig rig) {
+        this.rig = rig;
+        this.nodes = rig.lab().nodes();
+    }
+
+    List<Finding> run() {
+        LabNode deployer = nodes.getLast();
+        long builds = buildsOn(deployer);
+        String early = deployThrough(nodes.getFirst());
+        List<Waits> atOnce = measure(early);
+
+        long start = System.nanoTime();
+        String late = deployThrough(deployer);
+        Deadline deadline = Deadline.after(COMPILING);
+        while (buildsOn(deployer) < builds + 2) {
+            if (!deadline.pause(Duration.ofSeconds(1))) {
+                throw new LabException("no node compiled the new functions to native code");
+            }
+        }
+        long seconds = Duration.ofNanos(System.nanoTime() - start).toSeconds();
+        var _ = Deadline.after(COMPILING).pause(SPREADING);
+        return List.of(
+                finding("compiled, " + seconds + " s after deploying", measure(late)),
+                finding("on the JVM engine, straight after deploying", atOnce));
+    }
+
+    private static long buildsOn(LabNode node) {
+        return NATIVE.matcher(node.log()).results().count();
+    }
+
+    /** Another wording of an error makes another module. */
+    private static String deployThrough(LabNode node) {
+        String name = "new-" + UUID.randomUUID();
+        byte[] shipped = Folders.readBytes(Objects.requireNonNull(Checkout.shippedFunctions().get("thumbnail")));
+        byte[] wasm = new String(shipped, ISO_8859_1)
+                .replace(PART_OF_A_MESSAGE, name.substring(0, PART_OF_A_MESSAGE.length()))
+                .getBytes(ISO_8859_1);
+        Retrying.untilOk(COMPILING, () -> node.client().withTimeout(COMPILING).deploy(name, wasm));
+        return name;
+    }
+
+    /** Of the calls that met a node which had not run the function, beside the same call repeated. Best first. */
+    private List<Waits> measure(String function) {
+        var used = new HashSet<String>();
+        var waits = new ArrayList<Waits>();
+        List<MediaObject> photos = rig.corpus().of(MediaObject.Kind.PHOTO);
+        for (int i = 0; i < nodes.size(); i++) {
+            var job = new Job("thumbnail", photos.get(i % MEDIAN_SIZED_PHOTOS).name(), "jpg", Map.of("max_side", 320));
+            List<Send> sends = calls(nodes.get(i), function, job);
+            boolean isNewGateway = used.add(nodes.get(i).name());
+            if (used.addAll(visitedBy(sends.getFirst())) || isNewGateway) {
+                double[] warm = sends.stream().skip(1).mapToDouble(FirstCalls::millis).sorted().toArray();
+                waits.add(new Waits(millis(sends.getFirst()), warm[WARM_CALLS / 2]));
+            }
+            sends.forEach(send -> used.addAll(visitedBy(send)));
+        }
+        waits.sort((a, b) -> Double.compare(a.ratio(), b.ratio()));
+        return waits;
+    }
+
+    private List<Send> calls(LabNode gateway, String function, Job job) {
+        var traffic = new Traffic(List.of(gateway.client()), _ -> new Renamed(function, rig.call(job, 64)));
+        return rig.trials()
+                .check("first call", rig.trials().custom(traffic, load -> load.oneByOne(1 + WARM_CALLS)))
+                .sends();
+    }
+
+    private static List<String> visitedBy(Send send) {
+        return Optional.ofNullable(send.reply()).stream()
+                .flatMap(reply -> reply.trace().stream())
+                .map(InvocationReply.Hop::node)
+                .toList();
+    }
+
+    private static double millis(Send send) {
+        return send.succeeded() ? send.took().toNanos() / 1e6 : Double.POSITIVE_INFINITY;
+    }
+
+    private static Finding finding(String when, List<Waits> waits) {
+        Waits median = waits.get(waits.size() / 2);
+        String what = "a first call over a warm one, %s (median of %d: %.0f ms, %.0f ms; worst %.1f times)"
+                .formatted(when, waits.size(), median.firstMs(), median.warmMs(), waits.getLast().ratio());
+        return Finding.atMost("first", what, median.ratio(), MOST_OVER_WARM);
+    }
+}
