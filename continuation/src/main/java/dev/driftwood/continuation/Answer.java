@@ -9,8 +9,37 @@ public sealed interface Answer {
 
     record Missing() implements Answer {}
 
-    /** The segment is only borrowed: it is copied before any guest code runs, and never kept. */
-    record Bytes(MemorySegment segment) implements Answer {}
+    /**
+     * They are copied straight to where the function wants them, on its thread and before any of its code runs. What
+     * the source throws closes the continuation, and is thrown by {@link Continuation#resume}.
+     */
+    record Bytes(long length, Source source) implements Answer {
+        public interface Source {
+            /** Fills {@code into}, which is never empty, with the bytes from {@code offset} on. */
+            void copy(long offset, MemorySegment into);
+        }
+
+        public Bytes(MemorySegment borrowed) {
+            this(borrowed.byteSize(), (offset, into) -> into.copyFrom(borrowed.asSlice(offset, into.byteSize())));
+        }
+
+        /** Fills the pieces in turn, as far as the bytes go. Returns how far that is. */
+        public long copyTo(List<MemorySegment> pieces) {
+            long at = 0;
+            for (MemorySegment piece : pieces) {
+                long count = Math.min(piece.byteSize(), length - at);
+                if (count > 0) {
+                    source.copy(at, piece.asSlice(0, count));
+                }
+                at += count;
+            }
+            return at;
+        }
+
+        public long copyTo(MemorySegment into) {
+            return copyTo(List.of(into));
+        }
+    }
 
     record Listing(List<Entry> entries) implements Answer {
         /** The key includes its bucket. */

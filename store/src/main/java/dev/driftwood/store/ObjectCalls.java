@@ -39,6 +39,9 @@ public interface ObjectCalls {
     /** Whether that holds, or this node has a cached copy of the version's bytes at {@code offset}. Never blocks. */
     boolean hasHere(ObjectName name, long version, long offset);
 
+    /** Whether the range is in this node's memory, so that reading it is expected to wait for no disk and no node. */
+    boolean isAtHand(ObjectName name, long version, long offset, int length);
+
     /**
      * Begins to pull bytes that are expected to be read here in the next seconds, as far as memory allows. Reads join
      * those fetches. It may be repeated, never blocks, and does nothing until this node has opened or read the version.

@@ -141,6 +141,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public boolean isAtHand(ObjectName name, long version, long offset, int length) {
+        return readers.isAtHand(name, version, offset, length);
+    }
+
+    @Override
     public boolean hasHere(ObjectName name, long version, long offset) {
         return readers.hasHere(name, version, offset);
     }

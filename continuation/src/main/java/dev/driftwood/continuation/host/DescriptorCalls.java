@@ -42,7 +42,7 @@ final class DescriptorCalls {
             count.put32(0, 0);
         } else {
             OpenFile file = environment.descriptors.file(call.i32(0));
-            long length = scatter(file.read(environment, file.position(), totalBytes(pieces)), pieces);
+            long length = file.read(environment, file.position(), totalBytes(pieces)).copyTo(pieces);
             file.seek(file.position() + length);
             count.put32(0, length);
         }
@@ -53,7 +53,7 @@ final class DescriptorCalls {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
         OpenFile file = environment.descriptors.file(call.i32(0));
-        count.put32(0, scatter(file.read(environment, nonNegative(call.i64(3)), totalBytes(pieces)), pieces));
+        count.put32(0, file.read(environment, nonNegative(call.i64(3)), totalBytes(pieces)).copyTo(pieces));
         return Errno.SUCCESS;
     }
 
@@ -216,16 +216,6 @@ final class DescriptorCalls {
             total += piece.byteSize();
         }
         return total;
-    }
-
-    private static long scatter(MemorySegment bytes, List<MemorySegment> pieces) {
-        long at = 0;
-        for (MemorySegment piece : pieces) {
-            long length = Math.min(piece.byteSize(), bytes.byteSize() - at);
-            MemorySegment.copy(bytes, at, piece, 0, length);
-            at += length;
-        }
-        return at;
     }
 
     private static long nonNegative(long offset) {

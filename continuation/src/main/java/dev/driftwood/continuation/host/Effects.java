@@ -7,7 +7,6 @@ import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.host.Interruption.Suspension;
 import dev.driftwood.continuation.memory.Reservation;
-import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,16 +47,16 @@ final class Effects {
         return take(arrived);
     }
 
-    MemorySegment read(Effect.Read read) {
-        return ((Answer.Bytes) perform(read)).segment();
+    Answer.Bytes read(Effect.Read read) {
+        return (Answer.Bytes) perform(read);
     }
 
     /** Not counted, because whether it is needed depends on where the function has been. */
-    MemorySegment refetch(Effect.Read read) {
+    Answer.Bytes refetch(Effect.Read read) {
         if (arrived == null) {
             throw new Suspension(new Effect.Refetch(read));
         }
-        return ((Answer.Bytes) take(arrived)).segment();
+        return (Answer.Bytes) take(arrived);
     }
 
     /** The effect is built only when it is yielded, because that copies its bytes. */

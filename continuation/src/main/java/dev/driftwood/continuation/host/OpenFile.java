@@ -108,11 +108,11 @@ final class OpenFile implements Descriptor {
     }
 
     /** The bytes, fewer only at the end. Copy them before the next call. */
-    MemorySegment read(Environment environment, long offset, long length) {
+    Answer.Bytes read(Environment environment, long offset, long length) {
         Errno.require(readable, Errno.BAD_DESCRIPTOR);
         if (drafted) {
             long start = Math.min(offset, draft.size());
-            return draft.contents().asSlice(start, Math.min(length, draft.size() - start));
+            return new Answer.Bytes(draft.contents().asSlice(start, Math.min(length, draft.size() - start)));
         }
         sync(environment);
         return environment.readAhead.read(pin, offset, length);
@@ -174,7 +174,9 @@ final class OpenFile implements Descriptor {
         long growth = Math.max(mustLoad ? pin.size() : 0, end) - draft.size();
         environment.effects.requireWritable(Math.max(0, growth) + environment.descriptors.bufferedBytes());
         if (mustLoad) {
-            draft.write(0, environment.effects.read(pin.read(0, pin.size())));
+            Answer.Bytes saved = environment.effects.read(pin.read(0, pin.size()));
+            draft.resize(saved.length());
+            saved.copyTo(draft.contents());
         }
         drafted = !appending;
         dirty = true;

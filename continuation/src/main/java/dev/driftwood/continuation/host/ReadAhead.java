@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.host;
 
+import dev.driftwood.continuation.Answer.Bytes;
 import dev.driftwood.continuation.Effect.Read;
 import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.memory.Slot;
@@ -61,10 +62,10 @@ final class ReadAhead {
     }
 
     /** The bytes, fewer only at the object's end. Copy them before the next call. */
-    MemorySegment read(Pin pin, long offset, long wanted) {
+    Bytes read(Pin pin, long offset, long wanted) {
         int length = pin.available(offset, wanted);
         if (length == 0) {
-            return MemorySegment.NULL;
+            return new Bytes(MemorySegment.NULL);
         }
         Window window = windowOn(pin);
         if (window != null && window.holds(offset, length)) {
@@ -75,14 +76,14 @@ final class ReadAhead {
             return effects.read(pin.read(offset, length));
         } else {
             Read ahead = pin.read(offset, nextLength(window, offset, length));
-            MemorySegment bytes = effects.read(ahead);
+            Bytes bytes = effects.read(ahead);
             window = window != null ? window : claim(ahead);
             window.covers = ahead;
             fill(window, bytes);
         }
         windows.remove(window);
         windows.add(window);
-        return window.bytes.asSlice(offset - window.covers.offset(), length);
+        return new Bytes(window.bytes.asSlice(offset - window.covers.offset(), length));
     }
 
     List<ObjectRange> toWire() {
@@ -109,11 +110,11 @@ final class ReadAhead {
         return windows.size() < Slot.WINDOWS ? new Window(slot.window(windows.size()), covers) : windows.getFirst();
     }
 
-    private void fill(Window window, MemorySegment bytes) {
-        long more = Math.max(0, bytes.byteSize() - window.reservedBytes);
+    private void fill(Window window, Bytes bytes) {
+        long more = Math.max(0, bytes.length() - window.reservedBytes);
         reservation.take(more);
         window.reservedBytes += more;
-        window.bytes.copyFrom(bytes);
+        bytes.copyTo(window.bytes);
         window.fetched = true;
     }
 }

@@ -63,9 +63,7 @@ final class SdkCalls {
 
     static long read(Environment environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
-        MemorySegment bytes = environment.readAhead.read(pin(environment, call), offset(call), buffer.byteSize());
-        buffer.copyFrom(bytes);
-        return bytes.byteSize();
+        return environment.readAhead.read(pin(environment, call), offset(call), buffer.byteSize()).copyTo(buffer);
     }
 
     static long map(Environment environment, Arguments call) {
@@ -76,7 +74,7 @@ final class SdkCalls {
         }
         Effect.Read read = pin(environment, call).read(offset(call), pages.byteSize());
         if (read.length() > 0) {
-            pages.copyFrom(environment.effects.read(read));
+            environment.effects.read(read).copyTo(pages);
             environment.views.add(address, read);
         }
         return read.length();

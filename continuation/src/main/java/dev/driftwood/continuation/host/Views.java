@@ -86,8 +86,7 @@ final class Views {
     void refetch() {
         while (!leftBehind.isEmpty()) {
             Reference reference = leftBehind.getFirst();
-            MemorySegment bytes = effects.refetch(reference.read);
-            slot.bytes().asSlice(reference.address).copyFrom(bytes);
+            effects.refetch(reference.read).copyTo(slot.bytes().asSlice(reference.address));
             leftBehind.removeFirst();
             add(reference.address, reference.read);
         }

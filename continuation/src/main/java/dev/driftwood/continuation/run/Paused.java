@@ -92,9 +92,9 @@ final class Paused implements Continuation {
             case Answer.Found _ -> effect instanceof Effect.Open || effect instanceof Effect.Stat;
             case Answer.Missing _ ->
                 effect instanceof Effect.Open || effect instanceof Effect.Stat || effect instanceof Effect.Delete;
-            case Answer.Bytes(var bytes) ->
+            case Answer.Bytes bytes ->
                 (effect instanceof Effect.Refetch(var again) ? again : effect) instanceof Effect.Read read
-                        && read.length() == bytes.byteSize();
+                        && read.length() == bytes.length();
             case Answer.Listing(var entries) ->
                 effect instanceof Effect.List list
                         && entries.size() <= list.limit()

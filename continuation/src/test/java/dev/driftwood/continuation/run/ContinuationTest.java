@@ -12,6 +12,7 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
@@ -68,6 +69,22 @@ class ContinuationTest {
         assertThatIllegalStateException().isThrownBy(() -> onGuestThread(() -> rest.resume(new Answer.Missing())));
         assertThat(outcome(onGuestThread(() -> nextTenant.resume(new Answer.Missing()))))
                 .isEqualTo(SILENT_SUCCESS);
+    }
+
+    @Test
+    void aReadThatFailsHalfwayEndsTheRunAndGivesItsMemoryBack() {
+        var budget = new CountingSupervisor(Long.MAX_VALUE / 2);
+        var opening = (Step.Yielded) Runs.start(SDK, Runs.sdk("views"), budget);
+        var reading = (Step.Yielded) onGuestThread(() -> opening.rest().resume(new Answer.Found(1, 1 << 20)));
+        var broken = new Answer.Bytes(((Effect.Read) reading.effect()).length(), (_, into) -> {
+            into.fill((byte) 1);
+            throw new IllegalStateException("no sound copy");
+        });
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> onGuestThread(() -> reading.rest().resume(broken)))
+                .withMessage("no sound copy");
+        assertThat(budget.held()).isZero();
     }
 
     @Test

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public record EffectHandler(
         Placement placement, Courier courier, Workers workers, StoreEffects store, Steps steps, Followers followers) {
+    private static final int MAX_READS_IN_A_TURN = 8;
     private static final Logger LOG = LoggerFactory.getLogger(EffectHandler.class);
 
     /** Returns the invocation's entry if it ended here, and its gateway should be told. */
@@ -68,13 +69,28 @@ public record EffectHandler(
         try (var scratch = store.scratch()) {
             Answer answer = perform(attempt, effect, scratch);
             attempt.journey().resumed(effect, rest, pulls);
-            return turn(attempt, () -> rest.resume(answer));
+            return turn(attempt, () -> readOn(attempt, rest.resume(answer)));
         } catch (StoreException.VersionGone gone) {
             if (history.isBoundByIntents()) {
                 throw Doomed.versionGone(gone);
             }
             throw gone;
         }
+    }
+
+    /** While a function streams bytes that are at hand, there is nothing to wait for or decide, so its turn goes on. */
+    private Step readOn(Attempt attempt, Step step) {
+        for (int reads = 1;
+                reads < MAX_READS_IN_A_TURN
+                        && step instanceof Step.Yielded(Effect.Read read, Continuation rest)
+                        && attempt.journey().leg().goesOnWith(read)
+                        && store.isAtHand(read);
+                reads++) {
+            attempt.history().note(read);
+            attempt.journey().resumed(read, rest, false);
+            step = rest.resume(store.readInPlace(read));
+        }
+        return step;
     }
 
     private Answer perform(Attempt attempt, Effect effect, Scratch scratch) throws Doomed, Superseded, HomeUnreachable {

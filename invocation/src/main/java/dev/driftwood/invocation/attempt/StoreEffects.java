@@ -99,10 +99,24 @@ public final class StoreEffects {
     }
 
     Answer read(Effect.Read read, Scratch scratch) throws Superseded {
+        if (isAtHand(read)) {
+            return readInPlace(read);
+        }
         Deadline deadline = patience(read.length());
         ByteBuffer buffer = scratch.take(read.length(), deadline);
         store.read(ObjectName.parse(read.key()), read.version(), read.offset(), buffer, deadline);
         return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
+    }
+
+    boolean isAtHand(Effect.Read read) {
+        return store.isAtHand(ObjectName.parse(read.key()), read.version(), read.offset(), read.length());
+    }
+
+    /** For bytes that are at hand: the function's own thread reads them, and checks them, in the function's memory. */
+    Answer readInPlace(Effect.Read read) {
+        ObjectName name = ObjectName.parse(read.key());
+        return new Answer.Bytes(read.length(), (offset, into) ->
+                store.read(name, read.version(), read.offset() + offset, into.asByteBuffer(), patience(read.length())));
     }
 
     /**

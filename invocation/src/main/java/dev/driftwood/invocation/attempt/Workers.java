@@ -5,6 +5,6 @@ import java.util.function.Supplier;
 
 /** Where guest code runs. */
 public interface Workers {
-    /** Waits for the attempt's turn, and for its next step. */
+    /** Waits for the attempt's turn, and for its next step. What the guest throws is thrown here. */
     Step run(Attempt attempt, Supplier<Step> guest);
 }

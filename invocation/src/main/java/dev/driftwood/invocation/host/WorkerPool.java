@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +78,11 @@ public final class WorkerPool implements Workers, Admission.Cores {
             (rest.isShort() ? shortLane : longLane).add(turn);
             dispatch();
         }
-        return turn.next.join();
+        try {
+            return turn.next.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
+        }
     }
 
     @Override

@@ -49,7 +49,7 @@ public record Leg(
                 : new Leg(kind, ordinal, keyOf(effect), 0, 0, 0, cpuNanos);
     }
 
-    boolean goesOnWith(Effect effect) {
+    public boolean goesOnWith(Effect effect) {
         return effect instanceof Effect.Refetch
                 || (kind == Kind.READ
                         && effect instanceof Effect.Read read

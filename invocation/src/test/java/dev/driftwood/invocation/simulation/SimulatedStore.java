@@ -143,6 +143,11 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
+    public boolean isAtHand(ObjectName name, long version, long offset, int length) {
+        return false;
+    }
+
+    @Override
     public boolean hasHere(ObjectName name, long version, long offset) {
         return false;
     }

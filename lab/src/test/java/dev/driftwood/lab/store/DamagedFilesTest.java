@@ -13,6 +13,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.time.Duration;
+import java.util.Map;
+import java.util.zip.CRC32;
+import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.client.Retrying;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -46,6 +51,25 @@ class DamagedFilesTest {
         assertThat(range.orThrow().body()).isEqualTo(Arrays.copyOfRange(content, MIB, MIB + 10));
         eventually().until(() -> reader.hasSoundCopy(content));
         assertThat(reader.metric("damaged_files_total")).isPositive();
+    }
+
+    /** Its own thread reads the file into its own memory, where the damage must not stay. */
+    @Test
+    void aFunctionThatStreamsOverAFlippedBitSeesOnlySoundBytes() throws IOException {
+        byte[] content = box.putOnEveryHolder("streamed", 3 * MIB);
+        cluster.deployShippedFunctions("sample");
+        List<Holder> holders = Holder.allOf(cluster);
+        for (int i = 0; i < holders.size(); i++) {
+            holders.get(i).flipBit(content, i * MIB + 5);
+        }
+        var crc = new CRC32();
+        crc.update(content);
+
+        var arguments = Map.of("source", "box/streamed", "offset", 0, "length", content.length);
+        InvocationReply reply = Retrying.untilEnded(
+                Duration.ofMinutes(1), () -> reader.node().client().invokeAs("streamed", "sample", arguments));
+
+        assertThat(reply.result()).isEqualTo("%08x".formatted(crc.getValue()));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.driftwood.store.read;
 
+import dev.driftwood.store.file.CheckedFile;
+import dev.driftwood.store.peer.FileService;
+import dev.driftwood.store.wire.StoredFile;
+import java.io.IOException;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;
@@ -31,6 +35,36 @@ public record Readers(
                         .filter(layout -> layout.explains(offset))
                         .filter(layout -> offset >= layout.size() || isCached(layout.extentAt(offset), offset))
                         .isPresent();
+    }
+
+    public boolean isAtHand(ObjectName name, long version, long offset, int length) {
+        try {
+            Layout layout = versions.layoutHere(new Versions.Pin(name, version), offset).orElse(null);
+            if (layout == null || offset >= layout.size()) {
+                return false;
+            }
+            Extent extent = layout.extentAt(offset);
+            long within = offset - extent.getOffset();
+            return length <= layout.remainingIn(extent, offset)
+                    && (!extent.hasFile() || isInMemory(name, extent.getFile(), within, length));
+        } catch (IOException | StoreException _) {
+            // An ordinary read meets the same failure, and knows what to do about it.
+            return false;
+        }
+    }
+
+    private boolean isInMemory(ObjectName name, StoredFile file, long offset, int length) throws IOException {
+        if (shards.isHere(name.hash())) {
+            try (CheckedFile bytes = shelf.open(file)) {
+                return bytes.isInPageCache(offset, length);
+            }
+        }
+        for (long at = offset - offset % FileService.CHUNK_BYTES; at < offset + length; at += FileService.CHUNK_BYTES) {
+            if (!remote.hasCopyAt(file, at)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Does nothing for a version that this node has neither opened nor read lately: finding it could block. */

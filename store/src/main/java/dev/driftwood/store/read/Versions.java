@@ -61,14 +61,18 @@ public final class Versions {
     }
 
     Layout layout(Pin pin, long offset, Deadline deadline) {
+        return layoutHere(pin, offset).orElseGet(() -> freshLayout(pin, offset, deadline));
+    }
+
+    /** Asks no other node. */
+    Optional<Layout> layoutHere(Pin pin, long offset) {
         Layout known = layouts.getIfPresent(pin);
         if (known != null && known.explains(offset)) {
-            return known;
+            return Optional.of(known);
         }
         return shards.readHere(shards.of(pin.name().hash()), (view, _) -> view.locate(request(pin, offset)))
                 .filter(Located::hasVersion)
-                .map(located -> remember(pin, located))
-                .orElseGet(() -> freshLayout(pin, offset, deadline));
+                .map(located -> remember(pin, located));
     }
 
     /** Only the shard can say that a version is gone: a replica that lacks it may just be behind. */
