@@ -17,14 +17,6 @@ public sealed interface Answer {
         public interface Source {
             /** Fills {@code into}, which is never empty, with the bytes from {@code offset} on. */
             void copy(long offset, MemorySegment into);
-
-            /** An open file that holds the whole object from its start, or -1. */
-            default int descriptor() {
-                return -1;
-            }
-
-            /** Checks pages that have been mapped from that file. */
-            default void check(MemorySegment mapped) {}
         }
 
         public Bytes(MemorySegment borrowed) {

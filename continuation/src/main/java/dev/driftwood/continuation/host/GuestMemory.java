@@ -89,10 +89,6 @@ final class GuestMemory {
         return new String(text.toArray(JAVA_BYTE), StandardCharsets.UTF_8);
     }
 
-    void mapFile(Range pages, int descriptor, long offset) {
-        slot.mapFile(pages, descriptor, offset);
-    }
-
     void zero(long address, long length) {
         bytes(address, length);
         slot.zero(new Range(address, address + length));

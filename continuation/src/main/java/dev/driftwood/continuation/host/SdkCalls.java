@@ -74,17 +74,7 @@ final class SdkCalls {
         }
         Effect.Read read = pin(environment, call).read(offset(call), pages.byteSize());
         if (read.length() > 0) {
-            Answer.Bytes bytes = environment.effects.read(read);
-            long whole = read.length() & -Range.PAGE_BYTES;
-            if (bytes.source().descriptor() >= 0 && read.offset() % Range.PAGE_BYTES == 0 && whole > 0) {
-                environment.memory.mapFile(new Range(address, address + whole), bytes.source().descriptor(), read.offset());
-                bytes.source().check(pages.asSlice(0, whole));
-                if (whole < read.length()) {
-                    bytes.source().copy(whole, pages.asSlice(whole, read.length() - whole));
-                }
-                return read.length();
-            }
-            bytes.copyTo(pages);
+            environment.effects.read(read).copyTo(pages);
             environment.views.add(address, read);
         }
         return read.length();

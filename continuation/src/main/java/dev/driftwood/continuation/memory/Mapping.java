@@ -23,8 +23,6 @@ final class Mapping implements AutoCloseable {
     private static final MethodHandle MUNMAP = libc("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle MADVISE =
             libc("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle MPROTECT =
-            libc("mprotect", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final MemorySegment bytes;
@@ -46,24 +44,6 @@ final class Mapping implements AutoCloseable {
     void release(Range range) {
         if (!advise(range, MADV_DONTNEED)) {
             throw new IllegalStateException("the kernel did not release " + range);
-        }
-    }
-
-    /** Replaces the range with a private view of a file, or with zeros if the descriptor is -1. */
-    void replace(Range range, int descriptor, long offset) {
-        int fixed = 0x10;
-        int privatePopulated = 0x2 | 0x8000;
-        int flags = fixed | (descriptor < 0 ? MAP_PRIVATE_ANONYMOUS_NORESERVE : privatePopulated);
-        // Populating a writable private mapping would copy it.
-        int protection = descriptor < 0 ? PROT_READ_WRITE : 0x1;
-        long address = bytes.asSlice(range.start(), range.length()).address();
-        try {
-            if ((long) MMAP.invokeExact(address, range.length(), protection, flags, descriptor, offset) != address
-                    || (int) MPROTECT.invokeExact(address, range.length(), PROT_READ_WRITE) != 0) {
-                throw new IllegalStateException("the kernel did not map " + range);
-            }
-        } catch (Throwable e) {
-            throw new LinkageError("mmap", e);
         }
     }
 

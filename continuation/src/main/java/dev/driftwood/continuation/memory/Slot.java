@@ -41,7 +41,6 @@ public final class Slot implements AutoCloseable {
     private final Image image;
     private final WrittenPages written;
     private final long warmEnd;
-    private final List<Range> files = new ArrayList<>();
     private long size;
     private boolean hugePages;
     private long warmBytes;
@@ -101,23 +100,8 @@ public final class Slot implements AutoCloseable {
         return changed;
     }
 
-    /** Both the range and the offset must be whole pages. */
-    public void mapFile(Range pages, int descriptor, long offset) {
-        mapping.replace(pages, descriptor, offset);
-        files.add(pages);
-    }
-
     /** Fills a range with zeros, giving the memory of a large one back. */
     public void zero(Range range) {
-        for (Range view : files) {
-            if (view.start() >= range.start() && view.end() <= range.end()) {
-                files.remove(view);
-                mapping.replace(view, -1, 0);
-                zero(new Range(range.start(), view.start()));
-                zero(new Range(view.end(), range.end()));
-                return;
-            }
-        }
         var cold = new Range(roundUp(Math.max(range.start(), warmEnd)), range.end() & -KERNEL_PAGE_BYTES);
         if (cold.length() < RELEASE_FROM_BYTES) {
             fillWithZeros(range.start(), range.end());
@@ -130,8 +114,6 @@ public final class Slot implements AutoCloseable {
 
     /** Makes it as it was when new. */
     public void reset() {
-        files.forEach(view -> mapping.replace(view, -1, 0));
-        files.clear();
         long reach = size + SCRATCH_BYTES;
         boolean coldPages = false;
         warmBytes = 0;
