@@ -42,7 +42,8 @@ final class DescriptorCalls {
             count.put32(0, 0);
         } else {
             OpenFile file = environment.descriptors.file(call.i32(0));
-            long length = file.read(environment, file.position(), totalBytes(pieces)).copyTo(pieces);
+            long length =
+                    file.read(environment, file.position(), totalBytes(pieces)).copyTo(pieces);
             file.seek(file.position() + length);
             count.put32(0, length);
         }
@@ -53,7 +54,10 @@ final class DescriptorCalls {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
         OpenFile file = environment.descriptors.file(call.i32(0));
-        count.put32(0, file.read(environment, nonNegative(call.i64(3)), totalBytes(pieces)).copyTo(pieces));
+        count.put32(
+                0,
+                file.read(environment, nonNegative(call.i64(3)), totalBytes(pieces))
+                        .copyTo(pieces));
         return Errno.SUCCESS;
     }
 

@@ -63,7 +63,10 @@ final class SdkCalls {
 
     static long read(Environment environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
-        return environment.readAhead.read(pin(environment, call), offset(call), buffer.byteSize()).copyTo(buffer);
+        return environment
+                .readAhead
+                .read(pin(environment, call), offset(call), buffer.byteSize())
+                .copyTo(buffer);
     }
 
     static long map(Environment environment, Arguments call) {

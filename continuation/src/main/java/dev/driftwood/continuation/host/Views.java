@@ -6,7 +6,6 @@ import dev.driftwood.continuation.Effect.Read;
 import dev.driftwood.continuation.memory.Range;
 import dev.driftwood.continuation.memory.Slot;
 import dev.driftwood.continuation.wire.ViewReference;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -115,8 +115,10 @@ public final class StoreEffects {
     /** For bytes that are at hand: the function's own thread reads them, and checks them, in the function's memory. */
     Answer readInPlace(Effect.Read read) {
         ObjectName name = ObjectName.parse(read.key());
-        return new Answer.Bytes(read.length(), (offset, into) ->
-                store.read(name, read.version(), read.offset() + offset, into.asByteBuffer(), patience(read.length())));
+        return new Answer.Bytes(
+                read.length(),
+                (offset, into) -> store.read(
+                        name, read.version(), read.offset() + offset, into.asByteBuffer(), patience(read.length())));
     }
 
     /**

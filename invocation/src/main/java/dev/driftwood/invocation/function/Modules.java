@@ -79,7 +79,8 @@ public final class Modules implements AutoCloseable {
     }
 
     private void keep(String hash, NativeBuilds.Found built) {
-        var _ = loaded.asMap().putIfAbsent(hash, CompletableFuture.completedFuture(new Loaded(built.function(), built.bytes())));
+        var _ = loaded.asMap()
+                .putIfAbsent(hash, CompletableFuture.completedFuture(new Loaded(built.function(), built.bytes())));
     }
 
     private Loaded fetchAndLoad(Code code) throws InvalidModuleException {

@@ -24,16 +24,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,7 +112,9 @@ final class NativeBuilds implements AutoCloseable {
             var seen = new HashSet<RecentBuilds.Build>();
             try {
                 while (true) {
-                    Thread.sleep(PRELOAD_PAUSE.dividedBy(2).plusMillis(ThreadLocalRandom.current().nextLong(PRELOAD_PAUSE.toMillis())));
+                    Thread.sleep(PRELOAD_PAUSE
+                            .dividedBy(2)
+                            .plusMillis(ThreadLocalRandom.current().nextLong(PRELOAD_PAUSE.toMillis())));
                     preloadUnseen(seen, isLoaded, keep);
                 }
             } catch (InterruptedException _) {
@@ -121,14 +123,16 @@ final class NativeBuilds implements AutoCloseable {
         });
     }
 
-    private void preloadUnseen(Set<RecentBuilds.Build> seen, Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
+    private void preloadUnseen(
+            Set<RecentBuilds.Build> seen, Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
         try {
             List<RecentBuilds.Build> builds = recent.list();
             seen.retainAll(builds);
             for (RecentBuilds.Build build : builds) {
                 if (!seen.contains(build) && !isLoaded.test(build.hash())) {
                     try {
-                        load(build.hash(), Deadline.after(PATIENCE)).ifPresent(found -> keep.accept(build.hash(), found));
+                        load(build.hash(), Deadline.after(PATIENCE))
+                                .ifPresent(found -> keep.accept(build.hash(), found));
                     } catch (InvalidModuleException e) {
                         LOG.warn("Module {} cannot be preloaded: {}", build.hash(), e.getMessage());
                     }

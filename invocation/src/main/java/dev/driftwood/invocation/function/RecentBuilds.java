@@ -65,9 +65,11 @@ final class RecentBuilds {
             if (before.contains(build) || build.bytes() > MAX_BYTES) {
                 return;
             }
-            String list = newestThatFit(build, before).stream().map(Build::toString).collect(Collectors.joining(","));
+            String list =
+                    newestThatFit(build, before).stream().map(Build::toString).collect(Collectors.joining(","));
             var metadata = new Metadata(Metadata.NONE.contentType(), Map.of(MODULES, list));
-            Condition unchanged = saved.<Condition>map(it -> new Condition.VersionIs(it.version())).orElse(Condition.ABSENT);
+            Condition unchanged = saved.<Condition>map(it -> new Condition.VersionIs(it.version()))
+                    .orElse(Condition.ABSENT);
             result = store.write(new Mutation.Put(name, ByteString.EMPTY, metadata, unchanged), deadline);
         } while (result instanceof WriteResult.ConditionFailed);
     }
@@ -86,7 +88,8 @@ final class RecentBuilds {
 
     private static List<Build> buildsIn(Optional<ObjectVersion> saved) {
         return saved.stream()
-                .flatMap(it -> Stream.of(it.metadata().user().getOrDefault(MODULES, "").split(",")))
+                .flatMap(it ->
+                        Stream.of(it.metadata().user().getOrDefault(MODULES, "").split(",")))
                 .map(Build::parse)
                 .toList();
     }

@@ -63,7 +63,9 @@ class NativeEngineTest {
         LocalCluster cluster = LAB.start(ClusterSpec.of(1, 1));
 
         new Stocking(List.of(cluster.node("s0").client()))
-                .deploy(Map.of("sample", Objects.requireNonNull(Checkout.shippedFunctions().get("sample"))));
+                .deploy(Map.of(
+                        "sample",
+                        Objects.requireNonNull(Checkout.shippedFunctions().get("sample"))));
 
         await().atMost(PATIENCE).until(() -> cluster.node("c0").log().contains(NATIVE));
     }

@@ -1,17 +1,17 @@
 package dev.driftwood.store.read;
 
-import dev.driftwood.store.file.CheckedFile;
-import dev.driftwood.store.peer.FileService;
-import dev.driftwood.store.wire.StoredFile;
-import java.io.IOException;
 import dev.driftwood.store.copy.RemoteFiles;
+import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.Extent;
+import dev.driftwood.store.wire.StoredFile;
 import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -39,7 +39,8 @@ public record Readers(
 
     public boolean isAtHand(ObjectName name, long version, long offset, int length) {
         try {
-            Layout layout = versions.layoutHere(new Versions.Pin(name, version), offset).orElse(null);
+            Layout layout =
+                    versions.layoutHere(new Versions.Pin(name, version), offset).orElse(null);
             if (layout == null || offset >= layout.size()) {
                 return false;
             }

@@ -96,7 +96,8 @@ final class FirstCalls {
     /** Another wording of an error makes another module. */
     private static String deployThrough(LabNode node) {
         String name = "new-" + UUID.randomUUID();
-        byte[] shipped = Folders.readBytes(Objects.requireNonNull(Checkout.shippedFunctions().get("thumbnail")));
+        byte[] shipped = Folders.readBytes(
+                Objects.requireNonNull(Checkout.shippedFunctions().get("thumbnail")));
         byte[] wasm = new String(shipped, ISO_8859_1)
                 .replace(PART_OF_A_MESSAGE, name.substring(0, PART_OF_A_MESSAGE.length()))
                 .getBytes(ISO_8859_1);
@@ -114,7 +115,11 @@ final class FirstCalls {
             List<Send> sends = calls(nodes.get(i), function, job);
             boolean isNewGateway = used.add(nodes.get(i).name());
             if (used.addAll(visitedBy(sends.getFirst())) || isNewGateway) {
-                double[] warm = sends.stream().skip(1).mapToDouble(FirstCalls::millis).sorted().toArray();
+                double[] warm = sends.stream()
+                        .skip(1)
+                        .mapToDouble(FirstCalls::millis)
+                        .sorted()
+                        .toArray();
                 waits.add(new Waits(millis(sends.getFirst()), warm[WARM_CALLS / 2]));
             }
             sends.forEach(send -> used.addAll(visitedBy(send)));
@@ -144,7 +149,12 @@ final class FirstCalls {
     private static Finding finding(String when, List<Waits> waits) {
         Waits median = waits.get(waits.size() / 2);
         String what = "a first call over a warm one, %s (median of %d: %.0f ms, %.0f ms; worst %.1f times)"
-                .formatted(when, waits.size(), median.firstMs(), median.warmMs(), waits.getLast().ratio());
+                .formatted(
+                        when,
+                        waits.size(),
+                        median.firstMs(),
+                        median.warmMs(),
+                        waits.getLast().ratio());
         return Finding.atMost("first", what, median.ratio(), MOST_OVER_WARM);
     }
 }
