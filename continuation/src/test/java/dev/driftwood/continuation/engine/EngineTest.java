@@ -26,8 +26,8 @@ class EngineTest {
     private static final Map<String, List<String>> EDGES = Map.of(
             "i32", List.of("0", "1", "-1", "0x80", "0x8000", "0x7fffffff", "0x80000000"),
             "i64", List.of("0", "1", "-1", "0x80000000", "0x7fffffffffffffff", "0x8000000000000000"),
-            "f32", List.of("0", "-0", "1.5", "-1e20", "inf", "-inf", "nan"),
-            "f64", List.of("0", "-0", "1.5", "-1e20", "inf", "-inf", "nan"));
+            "f32", List.of("0", "-0", "1.5", "0x1p31", "-0x1p31", "-1e20", "inf", "-inf", "nan"),
+            "f64", List.of("0", "-0", "1.5", "0x1p31", "-2147483648.5", "-1e20", "inf", "-inf", "nan"));
     private static final List<String> USES_OF_A_CONDITION = List.of(
             "X",
             "(i32.eqz X)",

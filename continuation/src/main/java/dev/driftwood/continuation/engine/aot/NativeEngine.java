@@ -32,7 +32,7 @@ public final class NativeEngine implements Engine {
 
     @Override
     public String name() {
-        return "native-3-" + Toolchain.PROCESSOR;
+        return "native-4-" + Toolchain.PROCESSOR;
     }
 
     /** Throws {@link UncheckedIOException} if this machine is at fault, and not the module. */

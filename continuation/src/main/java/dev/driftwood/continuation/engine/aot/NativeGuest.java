@@ -114,7 +114,7 @@ final class NativeGuest implements Guest {
 
     @Override
     public void setAccessibleBytes(long bytes) {
-        instance.set(JAVA_INT, ACCESSIBLE, Math.toIntExact(Objects.checkIndex(bytes, memory.byteSize() + 1)));
+        instance.set(JAVA_LONG, ACCESSIBLE, Objects.checkIndex(bytes, memory.byteSize() + 1));
         instance.set(JAVA_INT, PAGES, host.memoryPages());
     }
 

@@ -36,6 +36,12 @@ final class Parts {
             // This barrier keeps an unused load alive for a signal handler's sake. Here the check is explicit.
             "#define wasm_asm __asm__",
             "#define wasm_asm(...)",
+            // The size and its padding are one word, which a comparison can take from memory without a register.
+            "  if (UNLIKELY(offset + (uint64_t)len > mem->size)) \\",
+            "  if (UNLIKELY(offset + (uint64_t)len > *(const uint64_t*)&mem->size)) \\",
+            // One comparison instead of three, for every number that fits.
+            "#define TRUNC_SAT_S(ut, st, ft, min, smin, minop, max, smax, x) \\",
+            "#define TRUNC_SAT_S(ut, st, ft, min, smin, minop, max, smax, x) LIKELY(fabs(x) < (max)) ? (ut)(st)(x) : \\",
             // Memory never shrinks, so what clang can prove to lie within its first size needs no check: most tables.
             "#define MEMCHECK(mem, a, t) RANGE_CHECK(mem, a, sizeof(t))",
             """
