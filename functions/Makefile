@@ -13,9 +13,10 @@ CODECS_sample := z
 CODECS_thumbnail := jpeg spng z webp
 CODECS_transcode := FLAC opusenc opus mp3lame
 
-# Codecs whose headers another codec needs, and libraries that are not named after their codec.
+# Codecs whose headers another codec needs, further files of a recipe, and libraries that are not named after their codec.
 NEEDS_spng := z
 NEEDS_opusenc := opus
+EXTRAS_opusenc := codecs/inner_product.h
 LIBRARIES_ffmpeg := avformat avcodec avutil
 libraries = $(foreach codec,$(CODECS_$1),$(addprefix -l,$(or $(LIBRARIES_$(codec)),$(codec))))
 
@@ -33,7 +34,7 @@ native: $(FUNCTIONS:%=$(BUILD)/native/%)
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/driftwood/codecs
 CODECS := ffmpeg $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
 COMMON_RECIPE := codecs/build codecs/toolchain.mk codecs/plain.mk /etc/os-release
-hash = $(shell cat $(COMMON_RECIPE) $(patsubst %,codecs/%.mk,$1 $(NEEDS_$1)) | sha256sum | cut -c -12)
+hash = $(shell cat $(COMMON_RECIPE) $(patsubst %,codecs/%.mk,$1 $(NEEDS_$1)) $(EXTRAS_$1) | sha256sum | cut -c -12)
 $(foreach codec,$(CODECS),$(eval PREFIX_$(codec) := $(CACHE)/$(codec)-$(call hash,$(codec))))
 prefixes = $(foreach codec,$1,$(PREFIX_$(codec)))
 

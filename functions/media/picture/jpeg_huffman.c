@@ -13,7 +13,7 @@ void huffman_code_init(huffman_code *self, j_decompress_ptr jpeg, const JHUFF_TB
     if (length <= SYMBOL_BITS) {
       int spare = SYMBOL_BITS - length;
       for (uint32_t i = 0; i < count << spare; i++) {
-        self->short_codes[(code << spare) + i] = (symbol){length, self->values[index + (i >> spare)]};
+        self->short_codes[(code << spare) + i] = self->values[index + (i >> spare)] << 8 | length;
       }
     }
     code += count;
@@ -26,10 +26,10 @@ symbol huffman_peek_long(const huffman_code *self, uint64_t word) {
   uint32_t code = word >> (64 - MAX_CODE_BITS);
   for (int length = SYMBOL_BITS + 1; length <= MAX_CODE_BITS; length++) {
     if (code < self->end_of_length[length]) {
-      return (symbol){length, self->values[self->first_index[length] + (code >> (MAX_CODE_BITS - length))]};
+      return self->values[self->first_index[length] + (code >> (MAX_CODE_BITS - length))] << 8 | length;
     }
   }
-  return (symbol){0};
+  return NO_SYMBOL;
 }
 
 void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, const JHUFF_TBL *table) {
@@ -38,9 +38,10 @@ void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, const JHUFF_
     unsigned used = 0, covered = 0;
     while (used < SKIP_BITS && covered < DCTSIZE2 - 16) {
       symbol run = huffman_peek(&self->code, index << (64 - SKIP_BITS) << used);
-      if (run.length == 0 || used + run.length > SKIP_BITS || used + run.length + value_bits(run) > MAX_SKIP_BITS)
+      if (run == NO_SYMBOL || used + code_bits(run) > SKIP_BITS ||
+          used + code_bits(run) + value_bits(run) > MAX_SKIP_BITS)
         break;
-      used += run.length + value_bits(run);
+      used += code_bits(run) + value_bits(run);
       covered += ends_block(run) ? ENDS_BLOCK : coefficients_in(run);
     }
     self->skips[index] = (used == 0 ? DCTSIZE2 : covered) << 8 | used;

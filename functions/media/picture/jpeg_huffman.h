@@ -34,10 +34,14 @@ static inline void bits_drop(bits *self, unsigned count) {
   self->count -= count;
 }
 
-// A code that the table lacks has no length.
-typedef struct {
-  uint8_t length, value;
-} symbol;
+// The length of its code in the low byte, and its value in the high one.
+typedef uint16_t symbol;
+enum { NO_SYMBOL = 0 };
+
+static inline unsigned code_bits(symbol self) { return self & 0xFF; }
+static inline unsigned value_bits(symbol self) { return self >> 8 & 15; }
+static inline unsigned coefficients_in(symbol self) { return (self >> 12) + 1; }
+static inline bool ends_block(symbol self) { return value_bits(self) == 0 && coefficients_in(self) != 16; }
 
 typedef struct {
   symbol short_codes[1 << SYMBOL_BITS];
@@ -50,7 +54,7 @@ symbol huffman_peek_long(const huffman_code *self, uint64_t word);
 
 static inline symbol huffman_peek(const huffman_code *self, uint64_t word) {
   symbol found = self->short_codes[word >> (64 - SYMBOL_BITS)];
-  return __builtin_expect(found.length > 0, true) ? found : huffman_peek_long(self, word);
+  return __builtin_expect(found != NO_SYMBOL, true) ? found : huffman_peek_long(self, word);
 }
 
 // For the next SKIP_BITS: the bits to drop in the low byte, and the coefficients that they cover in the high one.
@@ -66,10 +70,6 @@ enum { ENDS_BLOCK = 128, SKIPS_TO_A_REFILL = 3, MAX_SKIP_BITS = 56 / SKIPS_TO_A_
 void huffman_code_init(huffman_code *self, j_decompress_ptr jpeg, const JHUFF_TBL *table);
 void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, const JHUFF_TBL *table);
 
-static inline unsigned value_bits(symbol run) { return run.value & 15; }
-static inline unsigned coefficients_in(symbol run) { return (run.value >> 4) + 1; }
-static inline bool ends_block(symbol run) { return value_bits(run) == 0 && coefficients_in(run) != 16; }
-
 // Takes the next skip if it leaves some of the block.
 static inline bool skip_within_block(const huffman_skips *self, bits *in, uint32_t *skip) {
   *skip = self->skips[in->word >> (64 - SKIP_BITS)];
@@ -79,7 +79,7 @@ static inline bool skip_within_block(const huffman_skips *self, bits *in, uint32
 }
 
 // Passes over all of a block but its average. Returns false at a code that the table lacks.
-static inline bool huffman_skip_block(const huffman_skips *self, bits *in) {
+static inline __attribute__((always_inline)) bool huffman_skip_block(const huffman_skips *self, bits *in) {
   for (uint32_t left = DCTSIZE2 - 1;;) {
     in->count |= (left - 1) << 8;
     uint32_t skip;
@@ -96,8 +96,8 @@ static inline bool huffman_skip_block(const huffman_skips *self, bits *in) {
     // A full block has no end mark, so this skip may reach into the next block. Go on by one symbol.
     bits_refill(in);
     symbol run = huffman_peek(&self->code, in->word);
-    bits_drop(in, run.length + value_bits(run));
-    if (ends_block(run) || coefficients_in(run) >= left) return run.length > 0;
+    bits_drop(in, code_bits(run) + value_bits(run));
+    if (ends_block(run) || coefficients_in(run) >= left) return run != NO_SYMBOL;
     left -= coefficients_in(run);
   }
 }

@@ -19,27 +19,27 @@ typedef struct {
 } segment;
 
 typedef struct {
-  const huffman_skips *skips;
   huffman_code changes;  // Each average is coded as a change from the last.
-  uint32_t average;
+  huffman_skips skips;
+} codes;
+
+// At fixed addresses, because in WebAssembly a look-up then needs neither an addition nor a bounds check.
+static codes brightness_codes, colour_codes;
+
+typedef struct {
+  int16_t average;
   int step;          // Of the average's quantisation.
   int across, down;  // Blocks in a unit.
-  picture band;      // One row of units.
+  int first_block;
+  picture band;  // One row of units.
   resizer *resizer;
 } component;
 
-// Its pixel is at `first_pixel` in the first unit of a band.
-typedef struct {
-  component *component;
-  uint8_t *first_pixel;
-} block;
-
 typedef struct {
   segment input;
-  int count, blocks_in_unit;
-  block blocks[D_MAX_BLOCKS_IN_MCU];
+  int count, blocks_in_unit, brightness_blocks;
   component components[RGB];
-  huffman_skips *skips[NUM_HUFF_TBLS];
+  int16_t *changes;  // Of each block in one row of units.
 } scan;
 
 static int next_byte(j_decompress_ptr jpeg) {
@@ -90,16 +90,20 @@ static int finish_segment(segment *self, j_decompress_ptr jpeg) {
   return marker;
 }
 
-static inline bool read_average(component *self, bits *in, uint8_t *pixel) {
-  bits_refill(in);
-  symbol size = huffman_peek(&self->changes, in->word);
-  uint64_t word = in->word << size.length;
-  unsigned count = value_bits(size);
-  bits_drop(in, size.length + count);
-  // A change whose first bit is 0 is negative.
-  self->average += (word >> 1 >> (63 - count)) - (word >> 63 ? 0 : (1u << count) - 1);
-  *pixel = clamp_to_byte((((int16_t)self->average * self->step + DCTSIZE / 2) >> 3) + MID_GREY);
-  return size.length > 0 && size.value == count;
+static inline __attribute__((always_inline)) bool read_blocks(const codes *codes, bits *in, int16_t *change,
+                                                              int count) {
+  for (const int16_t *end = change + count; change < end; change++) {
+    bits_refill(in);
+    symbol size = huffman_peek(&codes->changes, in->word);
+    if (size == NO_SYMBOL || coefficients_in(size) > 1) return false;
+    uint64_t word = in->word << code_bits(size);
+    unsigned length = value_bits(size);
+    // A change whose first bit is 0 is negative.
+    *change = (word >> 1 >> (63 - length)) - (word >> 63 ? 0 : (1u << length) - 1);
+    bits_drop(in, code_bits(size) + length);
+    if (!huffman_skip_block(&codes->skips, in)) return false;
+  }
+  return true;
 }
 
 // Reads the units from `first` to `end`, or as many as the chunk is sure to hold. Returns the next, or
@@ -110,26 +114,44 @@ static __attribute__((noinline)) int read_units(scan *self, int first, int end) 
   bits in = {.next = input->bytes + used / 8};
   bits_refill(&in);
   bits_drop(&in, used % 8);
+  int blocks = self->blocks_in_unit, brightness = self->brightness_blocks;
+  int16_t *change = self->changes + first * blocks;
   int unit = first;
-  for (; unit < end && used <= last_bit; unit++) {
-    for (const block *b = self->blocks, *last = b + self->blocks_in_unit; b < last; b++) {
-      component *c = b->component;
-      if (!read_average(c, &in, b->first_pixel + unit * c->across) || !huffman_skip_block(c->skips, &in)) return -1;
-    }
+  for (; unit < end && used <= last_bit; unit++, change += blocks) {
+    if (!read_blocks(&brightness_codes, &in, change, brightness)) return -1;
+    if (!read_blocks(&colour_codes, &in, change + brightness, blocks - brightness)) return -1;
     used = 8 * (in.next - input->bytes) - in.count;
   }
   input->used_bits = used;
   return unit;
 }
 
+static __attribute__((noinline)) void add_up(component *self, const int16_t *changes, int blocks_in_unit, int first,
+                                             int end) {
+  component c = *self;
+  for (int unit = first; unit < end; unit++) {
+    const int16_t *change = changes + unit * blocks_in_unit + c.first_block;
+    for (int y = 0; y < c.down; y++) {
+      uint8_t *pixel = picture_row(&c.band, y) + unit * c.across;
+      for (int x = 0; x < c.across; x++) {
+        c.average += *change++;
+        pixel[x] = clamp_to_byte(((c.average * c.step + DCTSIZE / 2) >> 3) + MID_GREY);
+      }
+    }
+  }
+  self->average = c.average;
+}
+
+// The units are in one row, and no restart comes between them.
 static void read_stretch(scan *self, j_decompress_ptr jpeg, int first, int end) {
   segment *input = &self->input;
-  while (first < end) {
+  for (int unit = first; unit < end;) {
     if (input->marker == 0 && input->used_bits + 8 * MAX_UNIT_BYTES > 8 * input->length) top_up(input, jpeg);
-    first = read_units(self, first, end);
-    if (first < 0) ERREXIT(jpeg, JWRN_HUFF_BAD_CODE);
+    unit = read_units(self, unit, end);
+    if (unit < 0) ERREXIT(jpeg, JWRN_HUFF_BAD_CODE);
     if (input->used_bits > 8 * input->length) ERREXIT(jpeg, JWRN_HIT_MARKER);
   }
+  for (int i = 0; i < self->count; i++) add_up(&self->components[i], self->changes, self->blocks_in_unit, first, end);
 }
 
 static void restart(scan *self, j_decompress_ptr jpeg, int number) {
@@ -140,28 +162,26 @@ static void restart(scan *self, j_decompress_ptr jpeg, int number) {
 
 static int divide_up(int value, int by) { return (value + by - 1) / by; }
 
+static void codes_init(codes *self, j_decompress_ptr jpeg, const jpeg_component_info *info) {
+  huffman_code_init(&self->changes, jpeg, jpeg->dc_huff_tbl_ptrs[info->dc_tbl_no]);
+  huffman_skips_init(&self->skips, jpeg, jpeg->ac_huff_tbl_ptrs[info->ac_tbl_no]);
+}
+
 static void component_init(scan *scan, int index, j_decompress_ptr jpeg, resizing plan, int units_across) {
   const jpeg_component_info *info = &jpeg->comp_info[index];
-  huffman_skips **skips = &scan->skips[info->ac_tbl_no];
-  if (*skips == NULL) {
-    huffman_skips_init(*skips = allocate(1, sizeof **skips), jpeg, jpeg->ac_huff_tbl_ptrs[info->ac_tbl_no]);
-  }
   double x_share = (double)info->h_samp_factor / jpeg->max_h_samp_factor;
   double y_share = (double)info->v_samp_factor / jpeg->max_v_samp_factor;
   component *self = &scan->components[index];
   *self = (component){
       .across = scan->count == 1 ? 1 : info->h_samp_factor,
       .down = scan->count == 1 ? 1 : info->v_samp_factor,
+      .first_block = scan->blocks_in_unit,
       .step = jpeg->quant_tbl_ptrs[info->quant_tbl_no]->quantval[0],
-      .skips = *skips,
       .resizer =
           resizer_new(plan_for_plane(plan, x_share, y_share), info->width_in_blocks, info->height_in_blocks, GREY),
   };
   self->band = picture_new(units_across * self->across, self->down, GREY);
-  for (int i = 0; i < self->across * self->down; i++) {
-    scan->blocks[scan->blocks_in_unit++] = (block){self, picture_row(&self->band, i / self->across) + i % self->across};
-  }
-  huffman_code_init(&self->changes, jpeg, jpeg->dc_huff_tbl_ptrs[info->dc_tbl_no]);
+  scan->blocks_in_unit += self->across * self->down;
 }
 
 static picture scan_finish(scan *self) {
@@ -171,7 +191,10 @@ static picture scan_finish(scan *self) {
     picture_free(&self->components[i].band);
   }
   picture result = self->count == 1 ? planes[0] : planes_to_rgb(planes, JPEG_COLOURS);
-  for (int i = 0; i < NUM_HUFF_TBLS; i++) free(self->skips[i]);
+  // Zeros do not travel.
+  memset(&brightness_codes, 0, sizeof brightness_codes);
+  memset(&colour_codes, 0, sizeof colour_codes);
+  free(self->changes);
   free(self);
   return result;
 }
@@ -189,6 +212,7 @@ bool jpeg_can_skim(j_decompress_ptr jpeg) {
   for (int i = 0; i < jpeg->num_components; i++) {
     const jpeg_component_info *info = &jpeg->comp_info[i];
     if (jpeg->cur_comp_info[i] != info || !has_tables(jpeg, info)) return false;
+    if (i > 1 && (info->dc_tbl_no != info[-1].dc_tbl_no || info->ac_tbl_no != info[-1].ac_tbl_no)) return false;
     blocks += info->h_samp_factor * info->v_samp_factor;
   }
   return blocks <= D_MAX_BLOCKS_IN_MCU;
@@ -200,6 +224,10 @@ picture jpeg_skim(j_decompress_ptr jpeg, resizing plan) {
   int across = divide_up(jpeg->image_width, DCTSIZE * (self->count == 1 ? 1 : jpeg->max_h_samp_factor));
   int down = divide_up(jpeg->image_height, DCTSIZE * (self->count == 1 ? 1 : jpeg->max_v_samp_factor));
   for (int i = 0; i < self->count; i++) component_init(self, i, jpeg, plan, across);
+  self->brightness_blocks = self->components[0].across * self->components[0].down;
+  self->changes = allocate(across, self->blocks_in_unit * sizeof *self->changes);
+  codes_init(&brightness_codes, jpeg, &jpeg->comp_info[0]);
+  if (self->count > 1) codes_init(&colour_codes, jpeg, &jpeg->comp_info[1]);
 
   int interval = jpeg->restart_interval > 0 ? (int)jpeg->restart_interval : across * down;
   for (int unit = 0; unit < across * down;) {

@@ -9,7 +9,8 @@
 #include "picture/jpeg_errors.h"
 #include "picture/resizer.h"
 
-// Call it after jpeg_read_header. It is true of one Huffman-coded scan in grey or YCbCr.
+// Call it after jpeg_read_header. It is true of one Huffman-coded scan in grey, or in YCbCr whose colours
+// share their codes, as cameras write it.
 bool jpeg_can_skim(j_decompress_ptr jpeg);
 
 // The plan is in blocks. Afterwards the decompressor can only be destroyed.
