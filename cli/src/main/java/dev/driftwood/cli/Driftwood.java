@@ -12,6 +12,7 @@ import dev.driftwood.cli.client.InvocationCommand;
 import dev.driftwood.cli.client.InvokeCommand;
 import dev.driftwood.cli.client.KeyCommand;
 import dev.driftwood.cli.client.PutCommand;
+import dev.driftwood.cli.client.ReviveCommand;
 import dev.driftwood.cli.client.StatusCommand;
 import dev.driftwood.cli.client.UrlCommand;
 import dev.driftwood.cli.cluster.CertsCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            ReviveCommand.class,
             PutCommand.class,
             GetCommand.class,
             BuildCommand.class,

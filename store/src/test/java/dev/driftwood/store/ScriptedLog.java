@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -132,6 +133,11 @@ final class ScriptedLog {
         @Override
         public Optional<NodeId> leader(GroupId group) {
             return Optional.empty();
+        }
+
+        @Override
+        public List<GroupId> revive(Set<String> goneForGood, Deadline deadline) {
+            throw new UnsupportedOperationException("the store never asks for that");
         }
 
         @Override

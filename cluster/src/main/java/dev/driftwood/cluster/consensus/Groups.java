@@ -6,6 +6,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.ShardId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -13,6 +14,16 @@ import java.util.function.Predicate;
 public interface Groups extends GroupCalls {
     /** Adds a machine to every group. All are registered before the node starts, and every node has the same. */
     void register(Machine machine);
+
+    /**
+     * Brings back the groups that have lost their majority with these nodes' disks, each from one replica that is left.
+     * Saved writes that this replica lacks are lost. It is safe to ask again.
+     *
+     * @return the groups that this call revived
+     * @throws IllegalArgumentException if one of the nodes is not missing
+     * @throws NotApplied if some are still to be revived
+     */
+    List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied;
 
     /** Who led the group when this node last heard. */
     Optional<NodeId> leader(GroupId group);

@@ -7,6 +7,7 @@ import dev.driftwood.cluster.consensus.ratis.Thrift;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.replica.PeerService;
 import dev.driftwood.cluster.consensus.replica.Replicas;
+import dev.driftwood.cluster.consensus.replica.Revival;
 import dev.driftwood.cluster.consensus.replica.Upkeep;
 import dev.driftwood.cluster.consensus.routing.RequestService;
 import dev.driftwood.cluster.consensus.routing.Router;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -94,6 +96,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     public void start() {
         new PeerService(host, replicas, upkeep, this::meetsPromotionConditions).serve();
         new RequestService(host, replicas).serve();
+        new Revival(host, replicas).serve();
         gauge("replicas", "Replicas running on this node", () -> replicas().size());
         gauge(
                 "leaders",
@@ -142,6 +145,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
         HashRange range =
                 host.maps().current().rangeOf(shard).orElseThrow(() -> new NotApplied("there is no " + shard));
         router.propose(shard, Lineage.begin(range), deadline);
+    }
+
+    @Override
+    public List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied {
+        return new Revival(host, replicas).run(goneForGood, deadline);
     }
 
     @Override

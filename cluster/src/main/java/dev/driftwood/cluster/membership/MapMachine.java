@@ -108,8 +108,10 @@ final class MapMachine implements Machine {
         require(map.isFounded() || command.hasRevise(), Refusal.OUTDATED);
         return switch (command.getCommandCase()) {
             case REVISE -> {
-                require(command.getRevise().getBaseEpoch() == map.epoch(), Refusal.OUTDATED);
-                yield MapUpdates.apply(map, command.getRevise());
+                MapUpdate update = command.getRevise();
+                ClusterMap base = update.getBaseEpoch() == 0 && update.getEpoch() > map.epoch() ? ClusterMap.NONE : map;
+                require(update.getBaseEpoch() == base.epoch(), Refusal.OUTDATED);
+                yield MapUpdates.apply(base, update);
             }
             case JOIN -> join(map, command.getJoin());
             case DRAIN -> drain(map, command.getDrain().getName());

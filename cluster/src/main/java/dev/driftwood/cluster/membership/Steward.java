@@ -103,8 +103,8 @@ final class Steward implements AutoCloseable {
         }
         ClusterMap map = mapLog.maps().current();
         var grounds = new Grounds(map.epoch(), attendance);
-        if (map.epoch() == 1 && replica.read(MapMachine.ID, (state, _) -> MapMachine.epochIn(state)) == 0) {
-            // The founding map came before the group that holds it.
+        if (replica.read(MapMachine.ID, (state, _) -> MapMachine.epochIn(state)) < map.epoch()) {
+            // The founding map came before the group that holds it, and a revived group may have lost the latest.
             commit(MapUpdates.whole(map));
         } else if (!grounds.equals(contentWith)) {
             Optional<ClusterMap> next = Revision.of(map, grounds.attendance());

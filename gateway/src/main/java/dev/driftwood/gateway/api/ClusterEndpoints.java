@@ -6,6 +6,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.membership.Membership;
@@ -19,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** For operators: the cluster's state, where an object lives, splitting its shard, and draining a node. */
+/** For operators: the cluster's state, where an object lives, splitting its shard, and draining or giving up nodes. */
 public final class ClusterEndpoints {
+    private static final Duration REVIVAL_WAIT = Duration.ofSeconds(25);
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(4);
 
     private final Membership membership;
@@ -44,6 +47,7 @@ public final class ClusterEndpoints {
                 Endpoint.of("cluster", "GET", "/v1/cluster", _ -> Json.response(200, membership.status()))
                         .openTo(Audience.MONITORS),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> cluster.drain(call.variable())),
+                Endpoint.of("revive", "POST", "/v1/nodes/{names}/gone", call -> cluster.revive(call.variable())),
                 Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> cluster.split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> cluster.replicas(call.variable()))
                         .openTo(Audience.READERS));
@@ -75,6 +79,20 @@ public final class ClusterEndpoints {
         } catch (OutcomeUnknown e) {
             throw ErrorCode.OUTCOME_UNKNOWN.because(
                     "The split may have begun. Asking again may split a half of it too.");
+        }
+    }
+
+    private Response revive(String names) throws RequestFailure {
+        try {
+            List<GroupId> revived =
+                    groups.revive(Set.copyOf(List.of(names.split(",", -1))), Deadline.after(REVIVAL_WAIT));
+            return Json.response(
+                    200,
+                    Map.of("revived", revived.stream().map(GroupId::toString).toList()));
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
+        } catch (NotApplied e) {
+            throw ErrorCode.SERVICE_UNAVAILABLE.because("Not all is revived: " + e.getMessage() + ".");
         }
     }
 

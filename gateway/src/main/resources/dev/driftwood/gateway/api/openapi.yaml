@@ -285,6 +285,26 @@ paths:
                   draining: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/nodes/{names}/gone:
+    post:
+      operationId: revive
+      summary: Say that these nodes' disks are gone for good, and revive each shard that lost its majority from its last copy
+      description: Saved writes that the last copy lacks are lost. It is safe to ask again.
+      parameters:
+        - {name: names, in: path, required: true, description: With commas between them, schema: {type: string}}
+      responses:
+        "200":
+          description: The groups that this call revived
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [revived]
+                properties:
+                  revived: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/objects/{name}/split:
     post:
       operationId: split

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Machine;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.Table;
@@ -20,7 +21,7 @@ public final class HomeMachine implements Machine {
 
     @Override
     public ByteString apply(ByteString command, Table state, Context context) {
-        return new Ledger(context.group(), new Entries.Editor(state))
+        return new Ledger(context.group(), Era.of(context.index()), new Entries.Editor(state))
                 .apply(Entries.parse(Command.parser(), command))
                 .toByteString();
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Entry;
@@ -21,8 +22,13 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
         return new InvocationNumber(new KeyHash(wire.getHome()), wire.getSeries(), wire.getSequence());
     }
 
-    static long seriesOf(GroupId shard, int splits) {
-        return (long) splits << Integer.SIZE | shard.value();
+    /** A shard that was revived may have forgotten numbers that it gave out, so it too begins a new series. */
+    static long seriesOf(GroupId shard, Era era, int splits) {
+        return ((long) era.number() << Short.SIZE | splits) << Integer.SIZE | shard.value();
+    }
+
+    boolean isFromUnsplit(GroupId shard) {
+        return (int) series == shard.value() && (short) (series >> Integer.SIZE) == 0;
     }
 
     public WireNumber toWire() {

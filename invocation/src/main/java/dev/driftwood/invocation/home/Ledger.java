@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
@@ -54,9 +55,11 @@ final class Ledger {
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
     private final GroupId shard;
+    private final Era era;
     private final Entries.Editor entries;
 
-    Ledger(GroupId shard, Entries.Editor entries) {
+    Ledger(GroupId shard, Era era, Entries.Editor entries) {
+        this.era = era;
         this.shard = shard;
         this.entries = entries;
     }
@@ -234,6 +237,6 @@ final class Ledger {
     }
 
     private long seriesOf(Counters counters) {
-        return InvocationNumber.seriesOf(shard, counters.getSplits());
+        return InvocationNumber.seriesOf(shard, era, counters.getSplits());
     }
 }

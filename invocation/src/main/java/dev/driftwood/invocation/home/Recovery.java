@@ -100,9 +100,7 @@ public final class Recovery {
 
     /** A shard that has never split does not know its range, but has accepted all its invocations itself. */
     private boolean isHomeOf(InvocationNumber number, HashRange range) {
-        return range.equals(HashRange.ALL)
-                ? number.series() == InvocationNumber.seriesOf(home, 0)
-                : range.contains(number.home());
+        return range.equals(HashRange.ALL) ? number.isFromUnsplit(home) : range.contains(number.home());
     }
 
     /** Notes that an attempt had to make room for others. That is no fault of the function's, so it does not count. */

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.ShardId;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** The parts of forgetting, which take too long for the simulator to reach. */
 class LedgerTest {
     private final MemoryTable table = new MemoryTable();
-    private final Ledger ledger = new Ledger(new ShardId(1), new Entries.Editor(table));
+    private final Ledger ledger = new Ledger(new ShardId(1), Era.of(0), new Entries.Editor(table));
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {

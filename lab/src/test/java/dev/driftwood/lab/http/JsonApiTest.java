@@ -177,6 +177,10 @@ class JsonApiTest {
                 409,
                 other.send("POST", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/drain"));
         api.check("drain", 404, other.send("POST", "/v1/nodes/nobody/drain"));
+        api.check(
+                "revive",
+                404,
+                other.send("POST", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/gone"));
         api.check("split", 202, other.send("POST", "/v1/objects/any/key/split"));
         api.check("use_placement", 200, other.send("PUT", "/v1/node/placement", BodyPublishers.ofString("adaptive")));
         api.check("use_placement", 400, other.send("PUT", "/v1/node/placement", BodyPublishers.ofString("walk")));

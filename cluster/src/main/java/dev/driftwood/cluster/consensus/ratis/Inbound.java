@@ -69,6 +69,9 @@ final class Inbound {
 
     Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
         standing.receivedFrom(sender, request);
+        if (standing.isOutlived(request.getProgress().getLastIndex())) {
+            throw new Refused("the group has been revived without that replica");
+        }
         var body = request.getBody().asReadOnlyByteBuffer();
         return standing.enclose(
                 request.getKind(),
@@ -106,6 +109,7 @@ final class Inbound {
         try {
             DivisionInfo info = division.getInfo();
             return !shut
+                    && !standing.isOutlived(rest.getIndex())
                     && info.getCurrentTerm() == rest.getTerm()
                     && RatisTerms.peerId(leader).equals(info.getLeaderId())
                     && division.getRaftLog().getLastCommittedIndex() == rest.getIndex()

@@ -5,6 +5,7 @@ import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -34,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -311,10 +314,36 @@ public final class Raft implements AutoCloseable {
         return succeeds("hand over", () -> server.transferLeadershipAsync(request));
     }
 
+    /** Takes all of the log as committed, and stops listening to peers. Only an operator's word can justify that. */
+    public boolean applyWholeLog(Deadline deadline) throws CallFailed {
+        LogPosition end = end();
+        hear(new NodeId("operator", 0), term() + 1, end);
+        return awaitApplied(end.index(), deadline) && shutOutPeersIf(() -> end().equals(end));
+    }
+
+    /** Begins a new era, in a state that has no log and no server. */
+    public static void appointSoleVoter(State state, NodeId voter) {
+        long term = state.applied().getTerm();
+        long index = Era.of(state.applied().getIndex()).next().firstIndex();
+        LogEntryProto entry = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addPeers(RatisTerms.peers(Set.of(voter), FOLLOWER)
+                                .getFirst()
+                                .getRaftPeerProto()))
+                .build();
+        state.applyConfiguration(term, index, RatisTerms.bytes(entry), new Roster(index, Set.of(voter), Set.of()));
+    }
+
     /** Notes that the state is synced up to {@code flushed}, and deletes the log's segments up to {@code index}. */
     public void compact(Applied flushed, long index) {
         applier.flushedUpTo(flushed);
-        var _ = division.getRaftLog().purge(Math.min(index, flushed.getIndex()));
+        try {
+            var _ = division.getRaftLog().purge(Math.min(index, flushed.getIndex()));
+        } catch (IllegalStateException _) {
+            // The replica has just closed, and its log is about to go anyway.
+        }
     }
 
     /** Stops listening to peers for good, if the condition holds at a moment when none is being answered. */

@@ -1,12 +1,14 @@
 package dev.driftwood.cluster.consensus.ratis;
 
 import dev.driftwood.cluster.Fatal;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Group;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import org.apache.ratis.server.RaftServer;
@@ -39,6 +41,17 @@ final class Standing {
         return state.applied().getIndex() >= removedAt
                 && host.witnesses().maySupport(folder.group(), candidate)
                 && host.witnesses().awaitVouchedFor();
+    }
+
+    /** Whether a peer whose log ends there is from before the group was revived, and so must not lead it. */
+    boolean isOutlived(long lastIndex) {
+        long reported = host.maps()
+                .current()
+                .group(folder.group())
+                .map(Group::votersIndex)
+                .orElse(0L);
+        return Era.of(lastIndex).number()
+                < Era.of(Math.max(reported, state.applied().getIndex())).number();
     }
 
     /** Notes that it is about to tell the leader of {@code term} that it has synced the entries up to {@code index}. */

@@ -61,6 +61,13 @@ record ReplicaFolder(GroupId group, Path path) {
         settle();
     }
 
+    /** The replica must be closed, and its state synced up to the end of its log. */
+    void keepOnlyState() throws IOException {
+        Files.move(state(), arrived());
+        SealedFile.syncFolder(path);
+        settle();
+    }
+
     /** The replica must be closed. */
     void remove(Progress past) throws IOException {
         pastFile().replace(past.toByteArray());

@@ -1,11 +1,15 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.Host;
+import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
@@ -14,6 +18,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.transport.CallFailed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,6 +159,25 @@ public final class Replicas implements AutoCloseable {
         } catch (IOException e) {
             throw Fatal.stop("cannot install a snapshot of " + replica.group(), e);
         }
+    }
+
+    /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
+    synchronized void revive(LocalReplica replica, Deadline deadline) throws IOException, NotApplied, CallFailed {
+        if (!isCurrent(replica) || !replica.raft().applyWholeLog(deadline)) {
+            throw new NotApplied(replica.group() + " is not ready");
+        }
+        Applied last = replica.state().flush();
+        log.warn(
+                "Reviving {} from entry {}, at an operator's word. Any later write is lost",
+                replica.group(),
+                last.getIndex());
+        close(replica);
+        replica.folder().keepOnlyState();
+        try (var state = new State(replica.group(), replica.folder().state(), host.memory())) {
+            Raft.appointSoleVoter(state, host.self());
+            state.flush();
+        }
+        onApplied.accept(open(replica.folder()));
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.consensus.wire.Witness;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Transport;
@@ -57,6 +58,7 @@ final class Inquest {
 
     /** @param waiting since this process began to listen */
     Verdict hold(Function<ClusterMap, List<Panel>> panelsToAsk, ClusterMap cached, Duration waiting) {
+        replaced.removeIf(node -> cached.member(node).filter(Member::lost).isPresent());
         ClusterMap map = cached.assumingLost(replaced);
         List<Panel> panels = panelsToAsk.apply(map);
         List<Witness> witnesses = panels.stream()

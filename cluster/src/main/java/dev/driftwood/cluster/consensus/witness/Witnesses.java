@@ -4,6 +4,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.identity.Identity;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.GroupId;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +78,7 @@ public final class Witnesses implements AutoCloseable {
     private final Semaphore running = new Semaphore(1);
 
     private volatile boolean cleared;
+    private volatile Set<NodeId> givenUp = Set.of();
     private volatile Deadline vouchedUntil = Deadline.after(Duration.ZERO);
     private volatile Deadline deferringUntil = Deadline.after(Duration.ZERO);
     private volatile Map<Integer, LogPosition> peersLogs = Map.of();
@@ -136,6 +139,12 @@ public final class Witnesses implements AutoCloseable {
         return isVouchedFor();
     }
 
+    /** Takes an operator's word that these members are lost, which a map with no majority cannot say. */
+    public void giveUpOn(Set<NodeId> members) {
+        givenUp = Set.copyOf(members);
+        reportSoon();
+    }
+
     /** Says that a replica has promised something new. */
     public void reportSoon() {
         if (news.availablePermits() == 0) {
@@ -178,7 +187,7 @@ public final class Witnesses implements AutoCloseable {
     private boolean passesInquest(List<Progress> found) throws InterruptedException {
         var inquest = new Inquest(transport, testifying.counter(), found);
         do {
-            ClusterMap map = maps.current();
+            ClusterMap map = maps.current().assumingLost(givenUp);
             if (!map.isFounded()) {
                 continue;
             }
@@ -235,7 +244,7 @@ public final class Witnesses implements AutoCloseable {
             Deadline earliest = Deadline.after(BUSY_INTERVAL);
             Deadline latest = Deadline.atNextMultipleOf(IDLE_INTERVAL);
             news.drainPermits();
-            ClusterMap map = maps.current();
+            ClusterMap map = maps.current().assumingLost(givenUp);
             if (map.isFounded() && testifying.round(replicas.get(), map)) {
                 if (!isVouchedFor()) {
                     // A word that was not needed must not wait for another occasion.

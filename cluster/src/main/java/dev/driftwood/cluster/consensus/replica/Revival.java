@@ -1,0 +1,130 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.ratis.Host;
+import dev.driftwood.cluster.consensus.wire.Revive;
+import dev.driftwood.cluster.consensus.wire.Revived;
+import dev.driftwood.cluster.consensus.wire.StatusRequest;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Poll;
+import dev.driftwood.cluster.transport.Rpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * An operator's last resort, for groups whose majority is gone for good: one survivor becomes the only voter, and is
+ * copied from as usual. It accepts the loss of whatever that survivor lacks, so nothing ever does this by itself.
+ *
+ * <p>Why it does no further harm. A group is revived only if both the map and the survivor's own log say that it has no
+ * majority left, and only by the first of its survivors. That one keeps its whole log, since any of it may have been
+ * committed, and carries on in a new {@link dev.driftwood.cluster.consensus.Era}. Any other replica is then so far behind
+ * that it is sent the whole state, and is no longer heard by anyone who knows of the new era.
+ */
+public record Revival(Host host, Replicas replicas) {
+    private static final Rpc<Revive, Revived> RPC =
+            Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
+    private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    public void serve() {
+        host.transport().serve(RPC, (request, caller) -> reviveHere(request, caller.deadline()));
+    }
+
+    /** See {@link dev.driftwood.cluster.consensus.Groups#revive}. */
+    public List<GroupId> run(Set<String> names, Deadline deadline) throws NotApplied {
+        ClusterMap map = host.maps().current();
+        Set<NodeId> gone = silentMembersNamed(names, map);
+        Set<NodeId> survivors = map.groups().stream()
+                .flatMap(group -> heir(group.voters(), gone).stream())
+                .collect(Collectors.toSet());
+        Revive request = Revive.newBuilder()
+                .addAllGone(gone.stream().map(NodeId::toString).toList())
+                .build();
+        Map<NodeId, Revived> answers = Poll.<NodeId, Revived>of(
+                        survivors, node -> host.transport().call(node, RPC, request, deadline))
+                .await(_ -> false, deadline);
+        if (answers.size() < survivors.size()) {
+            survivors.removeAll(answers.keySet());
+            throw new NotApplied("the last copies on " + survivors + " are not ready. See their logs, and ask again");
+        }
+        return answers.values().stream()
+                .flatMap(answer -> answer.getGroupsList().stream())
+                .sorted()
+                .map(GroupId::of)
+                .toList();
+    }
+
+    /** A node that has come back on an empty disk is another member with the same name, and answers only as itself. */
+    private Set<NodeId> silentMembersNamed(Set<String> names, ClusterMap map) {
+        List<NodeId> named = map.members().stream()
+                .map(Member::id)
+                .filter(id -> names.contains(id.name()))
+                .toList();
+        Deadline deadline = Deadline.after(ROLL_CALL_TIMEOUT);
+        Set<NodeId> running = Poll.of(named, node -> answers(node, deadline))
+                .await(_ -> false, deadline)
+                .keySet();
+        Set<NodeId> silent =
+                named.stream().filter(node -> !running.contains(node)).collect(Collectors.toSet());
+        for (String name : names) {
+            if (silent.stream().noneMatch(node -> node.name().equals(name))) {
+                throw new IllegalArgumentException("No member named " + name + " is missing.");
+            }
+        }
+        return silent;
+    }
+
+    private boolean answers(NodeId node, Deadline deadline) throws CallFailed {
+        try {
+            host.transport().call(node, LocalReplica.STATUS, StatusRequest.getDefaultInstance(), deadline);
+        } catch (CallFailed.Refused _) {
+            // It is there to refuse.
+        }
+        return true;
+    }
+
+    private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
+        Set<NodeId> gone = request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
+        host.witnesses().giveUpOn(gone);
+        deadline.await(host.witnesses()::isVouchedFor);
+        if (!host.witnesses().isVouchedFor()) {
+            throw new CallFailed.Refused("no witnesses vouch for this disk");
+        }
+        var revived = Revived.newBuilder();
+        for (LocalReplica replica : replicas.all()) {
+            if (isHeir(replica, gone)) {
+                replicas.revive(replica, deadline);
+                revived.addGroups(replica.group().value());
+            }
+        }
+        return revived.build();
+    }
+
+    private boolean isHeir(LocalReplica replica, Set<NodeId> gone) {
+        return heir(host.maps().current().holders(replica.group()), gone).equals(Optional.of(host.self()))
+                && replica.raft().electorates().stream()
+                        .anyMatch(voters -> voters.contains(host.self())
+                                && heir(voters, gone).isPresent());
+    }
+
+    /** The first of the voters that are left, if they are no majority. */
+    private static Optional<NodeId> heir(Collection<NodeId> voters, Set<NodeId> gone) {
+        List<NodeId> left =
+                voters.stream().filter(voter -> !gone.contains(voter)).toList();
+        return left.size() > voters.size() / 2
+                ? Optional.empty()
+                : left.stream().min(Comparator.naturalOrder());
+    }
+}
