@@ -78,7 +78,7 @@ public final class Gateway implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         var json = new JsonApi(endpoints, admission("http_requests", quarter, node.turnstile(), meters));
-        var router = new Router(authenticator, json, s3, node.transport().lag(), meters);
+        var router = new Router(authenticator, json, s3, meters);
         this.server = new HttpServer(settings.address(), settings.tls(), HttpLimits.DEFAULT, router);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
                 .description("Open client connections")

@@ -1,6 +1,5 @@
 package dev.driftwood.gateway;
 
-import dev.driftwood.cluster.transport.Lag;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Authenticator.Authenticated;
@@ -35,14 +34,12 @@ final class Router implements Handler {
     private final Authenticator authenticator;
     private final JsonApi json;
     private final S3Api s3;
-    private final Lag lag;
     private final Meter.MeterProvider<Timer> requests;
 
-    Router(Authenticator authenticator, JsonApi json, S3Api s3, Lag lag, MeterRegistry meters) {
+    Router(Authenticator authenticator, JsonApi json, S3Api s3, MeterRegistry meters) {
         this.authenticator = authenticator;
         this.json = json;
         this.s3 = s3;
-        this.lag = lag;
         this.requests = Timer.builder("driftwood.http.requests")
                 .description("Client requests, until the last byte of their response")
                 .serviceLevelObjectives(BUCKETS)
@@ -74,11 +71,6 @@ final class Router implements Handler {
             requests.withTags("operation", operation, "status", Integer.toString(exchange.status()))
                     .record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
         }
-    }
-
-    @Override
-    public void waitedForThread(long nanos) {
-        lag.waitedHere(nanos);
     }
 
     /** Once a response has begun, all that can be said is to cut it short, and its length tells the client. */

@@ -46,6 +46,11 @@ public final class Main {
     /** Returns the process's exit status. */
     public static int run(Path configFile) {
         try {
+            FairScheduler.install();
+        } catch (ReflectiveOperationException e) {
+            log.warn("This JDK keeps its own scheduler, so under overload answers and timeouts may come late", e);
+        }
+        try {
             new Main(NodeConfig.read(configFile)).serve();
             return 0;
         } catch (BadConfiguration e) {

@@ -24,7 +24,7 @@ public final class Lag {
     private final Mean atPeers = new Mean();
     private long foldedAt = System.nanoTime();
 
-    public void waitedHere(long nanos) {
+    void waitedHere(long nanos) {
         here.add(nanos);
     }
 

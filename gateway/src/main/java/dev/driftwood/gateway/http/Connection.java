@@ -27,7 +27,6 @@ final class Connection implements Runnable {
     private final HttpLimits limits;
     private final Handler handler;
     private final BooleanSupplier isFinishing;
-    private long idleSince = System.nanoTime();
 
     Connection(SocketChannel channel, Inbox inbox, HttpLimits limits, Handler handler, BooleanSupplier isFinishing) {
         this.isFinishing = isFinishing;
@@ -51,10 +50,7 @@ final class Connection implements Runnable {
                 channel.attr(IDLE).set(true);
                 HttpObject head = inbox.take(limits.idle());
                 channel.attr(IDLE).set(false);
-                long now = System.nanoTime();
-                handler.waitedForThread(Math.min(now - idleSince, now - inbox.headArrivedAt()));
                 reusable = serve(head);
-                idleSince = System.nanoTime();
             }
             linger();
         } catch (IOException e) {

@@ -7,7 +7,4 @@ import java.io.IOException;
 public interface Handler {
     /** Sends one response. Throwing instead closes the connection, which is how a half-sent body is disowned. */
     void handle(Exchange exchange) throws IOException;
-
-    /** Is told, for each request, how long it had been here before its thread could run. */
-    default void waitedForThread(long nanos) {}
 }

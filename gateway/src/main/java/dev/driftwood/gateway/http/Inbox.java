@@ -41,7 +41,6 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     private int queuedBytes;
     private boolean paused;
     private boolean ended;
-    private volatile long headArrivedAt;
     private volatile int windowBytes = NARROW_WINDOW_BYTES;
 
     Inbox(Channel channel) {
@@ -80,10 +79,6 @@ final class Inbox extends ChannelInboundHandlerAdapter {
         }
     }
 
-    long headArrivedAt() {
-        return headArrivedAt;
-    }
-
     /** Releases what is queued, and whatever still arrives. */
     void discard() {
         lock.lock();
@@ -103,9 +98,6 @@ final class Inbox extends ChannelInboundHandlerAdapter {
             if (ended || !(decoded instanceof HttpObject message)) {
                 ReferenceCountUtil.release(decoded);
                 return;
-            }
-            if (message instanceof HttpRequest) {
-                headArrivedAt = System.nanoTime();
             }
             messages.addLast(message);
             queuedBytes += cost(message);

@@ -184,6 +184,7 @@ public final class Recovery {
     /** An invocation that waits for a shard that it writes is owed its time from when that shard is back. */
     private void giveUp(InvocationNumber number, Entry entry, String code, String why) throws HomeUnreachable {
         if (node.closing().wouldStall(entry)) {
+            LOG.info("Its time starts again, since the shard that it writes cannot be reached");
             node.homes().reprieve(number);
             return;
         }
