@@ -29,7 +29,6 @@ final class FairScheduler extends ForkJoinPool {
     private static final long IDLE_CARRIER_SECONDS = 30;
 
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
-    private final Runnable token = () -> Objects.requireNonNull(ready.poll()).run();
     private final ScheduledThreadPoolExecutor timeouts = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("timeouts").factory());
 
@@ -74,7 +73,11 @@ final class FairScheduler extends ForkJoinPool {
     @Override
     public void execute(Runnable thread) {
         ready.add(thread);
-        super.execute(token);
+        super.execute(this::runOldest);
+    }
+
+    private void runOldest() {
+        Objects.requireNonNull(ready.poll()).run();
     }
 
     /** How a virtual thread that yields, or is started by another, gets here. */
