@@ -79,7 +79,8 @@ public final class Gateway implements AutoCloseable {
                 .toList();
         var json = new JsonApi(endpoints, admission("http_requests", quarter, node.turnstile(), meters));
         var router = new Router(authenticator, json, s3, meters);
-        this.server = new HttpServer(settings.address(), settings.tls(), HttpLimits.DEFAULT, router);
+        this.server =
+                new HttpServer(settings.address(), settings.tls(), HttpLimits.within(settings.memoryBytes()), router);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
                 .description("Open client connections")
                 .register(meters);

@@ -2,9 +2,9 @@ package dev.driftwood.node;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.util.Deque;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -20,7 +20,8 @@ import java.util.concurrent.TimeUnit;
  * chore or a commit wakes gets to run, for as long as peers keep calling.
  *
  * <p>So the pool's own queues hold only tokens here, and whichever token comes up runs the thread that has waited
- * longest. Carriers are still started, parked and replaced as the JDK does it.
+ * longest. Lock hand-overs are the exception. A lock wakes one waiter at a time, so if each went to the back, a thousand
+ * waiters would need a thousand trips through the queue. Carriers are still started, parked and replaced as the JDK does it.
  */
 final class FairScheduler extends ForkJoinPool {
     /** These two are as in the scheduler that this one replaces. */
@@ -28,7 +29,10 @@ final class FairScheduler extends ForkJoinPool {
 
     private static final long IDLE_CARRIER_SECONDS = 30;
 
-    private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
+    /** The JDK's thread that wakes those who wait to enter a {@code synchronized} block. */
+    private static final String UNBLOCKER = "VirtualThread-unblocker";
+
+    private final Deque<Runnable> ready = new ConcurrentLinkedDeque<>();
     private final ScheduledThreadPoolExecutor timeouts = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("timeouts").factory());
 
@@ -72,7 +76,17 @@ final class FairScheduler extends ForkJoinPool {
 
     @Override
     public void execute(Runnable thread) {
-        ready.add(thread);
+        Thread waker = Thread.currentThread();
+        if (waker.isVirtual()) {
+            // To its carrier's own queue, which is served first.
+            super.execute(thread);
+            return;
+        }
+        if (waker.getName().equals(UNBLOCKER)) {
+            ready.addFirst(thread);
+        } else {
+            ready.addLast(thread);
+        }
         super.execute(this::runOldest);
     }
 
@@ -83,7 +97,8 @@ final class FairScheduler extends ForkJoinPool {
     /** How a virtual thread that yields, or is started by another, gets here. */
     @Override
     public <T> ForkJoinTask<T> externalSubmit(ForkJoinTask<T> thread) {
-        execute(thread::quietlyInvoke);
+        ready.addLast(thread::quietlyInvoke);
+        super.execute(this::runOldest);
         return thread;
     }
 

@@ -1,6 +1,8 @@
 package dev.driftwood.gateway.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -20,7 +22,12 @@ import java.util.Optional;
 public final class Json {
     static final String CONTENT_TYPE = "application/json";
 
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    /** By default each thread keeps 16 KiB of buffers, and every connection has a thread. */
+    private static final int IDLE_BUFFER_SETS = 64;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .recyclerPool(JsonRecyclerPools.newBoundedPool(IDLE_BUFFER_SETS))
+                    .build())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

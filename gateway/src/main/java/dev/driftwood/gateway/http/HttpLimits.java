@@ -12,8 +12,20 @@ import java.time.Duration;
  * @param linger how long a body that nobody wants is thrown away, so that its sender gets to read the response
  */
 public record HttpLimits(int connections, Duration idle, Duration head, Duration stall, Duration linger) {
-    public static final HttpLimits DEFAULT = new HttpLimits(
-            16_384, Duration.ofMinutes(2), Duration.ofSeconds(10), Duration.ofMinutes(10), Duration.ofSeconds(10));
+    /** Twice what a connection takes on the heap while its thread waits deep in a request. */
+    private static final int BUDGET_FOR_EACH_CONNECTION = 24 << 10;
+
+    private static final int MOST_CONNECTIONS = 16_384;
+
+    public static HttpLimits within(long memoryBytes) {
+        int connections = (int) Math.min(MOST_CONNECTIONS, memoryBytes / BUDGET_FOR_EACH_CONNECTION);
+        return new HttpLimits(
+                connections,
+                Duration.ofMinutes(2),
+                Duration.ofSeconds(10),
+                Duration.ofMinutes(10),
+                Duration.ofSeconds(10));
+    }
 
     /** Room for a key of 1,024 escaped bytes and the parameters of a presigned URL. */
     static final int REQUEST_LINE_BYTES = 8 * 1024;

@@ -12,8 +12,14 @@ final class Patience {
     /** Up to here, a file has one deadline for all its steps, as a small value has. */
     private static final long SHORT_FILE_BYTES = 2 << 20;
 
+    /** Up to here, its standstills add up: only the time in which it moves is given back. */
+    private static final long MEDIUM_FILE_BYTES = 8 << 20;
+
+    private static final long LONGEST_STEP_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Optional<Duration> longestStandstill;
     private Deadline deadline;
+    private long movedAt = System.nanoTime();
 
     private Patience(Optional<Duration> longestStandstill, Deadline deadline) {
         this.longestStandstill = longestStandstill;
@@ -40,8 +46,13 @@ final class Patience {
 
     /** @param quiet how long the next step will show no progress even when all is well */
     synchronized void noteProgress(long fileBytes, Duration quiet) {
+        long now = System.nanoTime();
+        if (fileBytes > SHORT_FILE_BYTES && now - movedAt <= LONGEST_STEP_NANOS) {
+            excuse(Duration.ofNanos(now - movedAt));
+        }
+        movedAt = now;
         longestStandstill
-                .filter(_ -> fileBytes > SHORT_FILE_BYTES)
+                .filter(_ -> fileBytes > MEDIUM_FILE_BYTES)
                 .map(longest -> Deadline.after(longest.plus(quiet)))
                 .filter(later -> later.nanoTime() - deadline.nanoTime() > 0)
                 .ifPresent(later -> deadline = later);
