@@ -86,7 +86,7 @@ public final class InvocationService implements AutoCloseable {
         var memory = new Budget("functions", settings.memoryBytes() - reuseBytes);
         var workers = new WorkerPool(settings.cores());
         lodgings = new Lodgings(
-                memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()));
+                memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
         var homes = new Homes(cluster.groups());

@@ -60,7 +60,7 @@ final class Lines {
                 return;
             }
             paidByLastServed = next.paid;
-            next.paid += next.flow.fare();
+            next.paid += next.flow.fare() / next.flow.shares();
             next.waiting.remove().verdict().complete(true);
             if (next.waiting.isEmpty()) {
                 lines.remove(next.flow);
@@ -73,7 +73,7 @@ final class Lines {
         if (lines.isEmpty() && pace.tryTake(flow.fare())) {
             return CompletableFuture.completedFuture(true);
         }
-        Line line = lines.computeIfAbsent(flow, _ -> new Line(flow, paidByLastServed + flow.fare()));
+        Line line = lines.computeIfAbsent(flow, _ -> new Line(flow, paidByLastServed + flow.fare() / flow.shares()));
         if (line.waiting.size() * flow.fare() > longestFor(flow)) {
             shed();
             return CompletableFuture.completedFuture(false);

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * the excess waits here, where it costs nothing, and not in the run queue, where it would slow every step of all the
  * work that has been accepted. Thread-safe.
  *
- * <p>The {@link Pace} follows the lag. Each {@link Flow} has a line, and lines share the pace equally, so the heaviest
+ * <p>The {@link Pace} follows the lag. Each {@link Flow} has a line, and lines share the pace fairly, so the heaviest
  * flow is the one that waits. A burst may build a long line, since that drains by itself. A line that overflows or
  * <em>stands</em> means overload: from then on lines are held short, and refusals come at once.
  */

@@ -4,6 +4,7 @@ import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.Workers;
+import dev.driftwood.invocation.memory.Stalls;
 import dev.driftwood.invocation.placement.Forecast;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives functions turns on this node's cores. A turn lasts until the next effect, so a parked function holds no thread.
@@ -25,8 +27,9 @@ import java.util.function.Supplier;
  * due first. Guest code cannot be interrupted, so a turn that outlasts its {@link #SLICE} lets a more urgent one start
  * beside it, and the kernel shares the core between them. It keeps the others out for its {@link #TENURE}: sharing
  * makes everything that runs late, and gains nothing for what was due later anyway.
+ * A turn that stalls, waiting for memory, gives up its place at once, and that time is no sign of busy cores.
  */
-public final class WorkerPool implements Workers, Admission.Cores {
+public final class WorkerPool implements Workers, Admission.Cores, Stalls {
     private static final Duration SLICE = Duration.ofMillis(50);
     private static final Duration TENURE = Duration.ofMillis(250);
 
@@ -38,23 +41,30 @@ public final class WorkerPool implements Workers, Admission.Cores {
 
     private static final int DUE_AFTER_CPU_TIMES = 2;
 
+    /** Each keeps a thread. Any more keep their places too. */
+    private static final int MOST_STALLED = 32;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<Turn> CURRENT = new ThreadLocal<>();
 
     private final int cores;
     private final Lane shortLane;
     private final Lane longLane;
     private final Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
     private final CoreShare share = new CoreShare();
+    private int stalled;
     private boolean isTimerSet;
 
     private static final class Turn {
+        final Lane lane;
         final long dueAt;
         final long expectedNanos;
         final Supplier<Step> guest;
         final CompletableFuture<Step> next = new CompletableFuture<>();
         long startedAt;
 
-        Turn(long dueAt, long expectedNanos, Supplier<Step> guest) {
+        Turn(Lane lane, long dueAt, long expectedNanos, Supplier<Step> guest) {
+            this.lane = lane;
             this.dueAt = dueAt;
             this.expectedNanos = expectedNanos;
             this.guest = guest;
@@ -73,9 +83,10 @@ public final class WorkerPool implements Workers, Admission.Cores {
         Forecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
         long allowedNanos = Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
-        var turn = new Turn(attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
+        Lane lane = rest.isShort() ? shortLane : longLane;
+        var turn = new Turn(lane, attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
         synchronized (this) {
-            (rest.isShort() ? shortLane : longLane).add(turn);
+            lane.add(turn);
             dispatch();
         }
         try {
@@ -83,6 +94,24 @@ public final class WorkerPool implements Workers, Admission.Cores {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException thrown ? thrown : e;
         }
+    }
+
+    @Override
+    public synchronized Stall begin() {
+        Turn turn = CURRENT.get();
+        if (turn == null || stalled == MOST_STALLED || !turn.lane.running.remove(turn)) {
+            return () -> {};
+        }
+        stalled++;
+        dispatch();
+        long since = System.nanoTime();
+        return () -> carryOn(turn, since);
+    }
+
+    private synchronized void carryOn(Turn turn, long stalledSince) {
+        stalled--;
+        turn.startedAt += System.nanoTime() - stalledSince;
+        turn.lane.running.add(turn);
     }
 
     @Override
@@ -150,16 +179,34 @@ public final class WorkerPool implements Workers, Admission.Cores {
         }
 
         void startWhatFits(long now) {
-            while (!waiting.isEmpty() && running.size() < maxRunning && inTheWayOf(waiting.element(), now) < cores) {
-                Turn turn = waiting.remove();
-                waitingNanos -= turn.expectedNanos;
-                turn.startedAt = now;
-                running.add(turn);
-                threads.execute(() -> take(turn));
+            for (Turn turn = startNext(now); turn != null; turn = startNext(now)) {
+                Turn first = turn;
+                threads.execute(() -> takeTurns(first));
             }
         }
 
-        private void take(Turn turn) {
+        private @Nullable Turn startNext(long now) {
+            if (waiting.isEmpty() || running.size() >= maxRunning || inTheWayOf(waiting.element(), now) >= cores) {
+                return null;
+            }
+            Turn turn = waiting.remove();
+            waitingNanos -= turn.expectedNanos;
+            turn.startedAt = now;
+            running.add(turn);
+            return turn;
+        }
+
+        /** The thread that ends a turn takes the next, which saves putting one thread to sleep and waking another. */
+        private void takeTurns(Turn first) {
+            Turn turn = first;
+            while (turn != null) {
+                CURRENT.set(turn);
+                turn = take(turn);
+            }
+            CURRENT.remove();
+        }
+
+        private @Nullable Turn take(Turn turn) {
             long cpuBefore = THREADS.getCurrentThreadCpuTime();
             try {
                 turn.next.complete(turn.guest.get());
@@ -170,7 +217,9 @@ public final class WorkerPool implements Workers, Admission.Cores {
             synchronized (WorkerPool.this) {
                 share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
                 running.remove(turn);
+                Turn next = startNext(System.nanoTime());
                 dispatch();
+                return next;
             }
         }
 

@@ -27,21 +27,26 @@ public final class Lodgings implements AutoCloseable {
     /** Continuations that have been parked for a while are spilled, unasked, until this much is free. */
     private static final double COMFORTABLY_FREE = 0.25;
 
+    /** Large heaps take turns, and more than this would not get theirs in time. */
+    private static final int MOST_WAITING = 16;
+
     private static final Duration A_WHILE = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final Budget budget;
     private final SpillFolder folder;
+    private final Stalls stalls;
     private final Set<Parked> parked = ConcurrentHashMap.newKeySet();
     private final Set<Lodger> waiting = ConcurrentHashMap.newKeySet();
     private final Thread reliever =
             Thread.ofPlatform().daemon().name("continuation-spiller").unstarted(this::relieve);
     private volatile boolean closed;
 
-    public Lodgings(Budget budget, SpillFolder folder) {
+    public Lodgings(Budget budget, SpillFolder folder, Stalls stalls) {
         this.budget = budget;
         this.folder = folder;
+        this.stalls = stalls;
         reliever.start();
     }
 
@@ -54,7 +59,7 @@ public final class Lodgings implements AutoCloseable {
     }
 
     public boolean hasRoom() {
-        return isFree(0, KEPT_FROM_NEWCOMERS);
+        return isFree(0, KEPT_FROM_NEWCOMERS) && waiting.size() < MOST_WAITING;
     }
 
     /** Continuations that wait here, in memory or on disk. */
@@ -79,7 +84,7 @@ public final class Lodgings implements AutoCloseable {
             return lease;
         }
         waiting.add(lodger);
-        try {
+        try (var _ = stalls.begin()) {
             Deadline deadline = Deadline.after(PATIENCE);
             Deadline evictAt = Deadline.after(A_WHILE);
             while (lease.isEmpty() && !lodger.isCancelled() && !deadline.hasPassed()) {
@@ -134,6 +139,10 @@ public final class Lodgings implements AutoCloseable {
 
     private boolean isFree(long bytes, double shareKept) {
         return (double) (budget.usedBytes() + bytes) <= (double) budget.capacityBytes() * (1 - shareKept);
+    }
+
+    Stalls stalls() {
+        return stalls;
     }
 
     SpillFolder folder() {

@@ -112,7 +112,8 @@ final class Parked implements Continuation {
     }
 
     private Step restore(SpillFolder.Spill spill) {
-        try (spill) {
+        try (spill;
+                var _ = lodgings.stalls().begin()) {
             return spill.read(encoded -> function.restore(encoded, lodger));
         } catch (IOException | InvalidContinuationException e) {
             LOG.warn("A spilled continuation is lost, and will be computed again: {}", e.getMessage());

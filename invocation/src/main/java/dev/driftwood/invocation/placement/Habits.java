@@ -17,6 +17,9 @@ public final class Habits {
     private static final int MAX_HABITS = 50_000;
     private static final double NEW_RUN_WEIGHT = 1.0 / 8;
 
+    /** One run in hundreds may be a thousand times heavier. It must not make all the others look heavy. */
+    private static final double MOST_OVER_USUAL = 16;
+
     /** For an unknown function: that it reads all of an object, and works on it about as hard as a JPEG decoder. */
     private static final long GUESSED_NANOS_PER_BYTE = 20;
 
@@ -79,7 +82,9 @@ public final class Habits {
         }
 
         synchronized void learn(Leg leg, long actual) {
-            theories.forEach(theory -> theory.learn(leg, (double) actual));
+            double usual = (double) of(leg);
+            double heeded = usual > 0 ? Math.min((double) actual, MOST_OVER_USUAL * usual) : (double) actual;
+            theories.forEach(theory -> theory.learn(leg, heeded));
         }
     }
 

@@ -74,6 +74,23 @@ class WorkerPoolTest {
     }
 
     @Test
+    void turnsThatWaitForMemoryKeepNobodyFromACore() throws InterruptedException {
+        for (int i = 0; i < 10; i++) {
+            Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
+                try (var _ = pool.begin()) {
+                    started.release();
+                    return end.join();
+                }
+            }));
+        }
+        started.acquire(10);
+
+        assertThat(pool.waitFor(false)).isZero();
+        assertThat(pool.run(attempt(Duration.ofSeconds(5)), () -> Step.Abandoned.CANCELLED))
+                .isNotNull();
+    }
+
+    @Test
     void aNodeThatGetsATenthOfItsCoresKnowsIt() {
         var share = new CoreShare();
         for (int turn = 0; turn < 10; turn++) {

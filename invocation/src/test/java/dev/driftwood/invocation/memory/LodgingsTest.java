@@ -32,6 +32,7 @@ class LodgingsTest {
             assertThat(older.tryReserve(20 * MIB)).isTrue();
             assertThat(youngerGrew.join()).isFalse();
             assertThat(younger.isCancelled()).isTrue();
+            assertThat(younger.wasEvicted()).isTrue();
         }
     }
 
@@ -42,12 +43,13 @@ class LodgingsTest {
             assertThat(large.tryReserve(84 * MIB)).isTrue();
             assertThat(large.tryReserve(2 * MIB)).isFalse();
 
+            assertThat(large.wasEvicted()).as("it would never fit").isFalse();
             assertThat(lodgings.hasRoom()).isTrue();
             assertThat(lodgings.newLodger(2, () -> 0).tryReserve(4 * MIB)).isTrue();
         }
     }
 
     private Lodgings lodgings() throws IOException {
-        return new Lodgings(new Budget("functions", 100 * MIB), new SpillFolder(folder, MIB));
+        return new Lodgings(new Budget("functions", 100 * MIB), new SpillFolder(folder, MIB), () -> () -> {});
     }
 }

@@ -28,7 +28,7 @@ class ParkedTest {
 
     @BeforeEach
     void open() throws IOException {
-        lodgings = new Lodgings(budget, new SpillFolder(folder, MIB));
+        lodgings = new Lodgings(budget, new SpillFolder(folder, MIB), () -> () -> {});
     }
 
     @AfterEach
