@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
@@ -47,6 +48,17 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
 
     public DriftwoodClient(URI url, String token) {
         this(url, token, DEFAULT_TIMEOUT, SHARED);
+    }
+
+    /**
+     * For heavy load on many nodes. An {@link HttpClient} walks through all its idle connections at every request, so a
+     * shared one never recovers from a stall that made it open thousands.
+     */
+    public static DriftwoodClient withOwnConnections(URI url, String token) {
+        HttpClient own = connections()
+                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                .build();
+        return new DriftwoodClient(url, token, DEFAULT_TIMEOUT, own);
     }
 
     public DriftwoodClient withTimeout(Duration limit) {

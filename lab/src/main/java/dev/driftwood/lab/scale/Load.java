@@ -16,6 +16,7 @@ import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.load.Send;
 import dev.driftwood.lab.media.Zipf;
 import dev.driftwood.lab.scale.Customers.Output;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,6 +51,7 @@ public final class Load {
     private final Zipf popularity;
     private final SplittableRandom random = new SplittableRandom();
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+    private final Map<URI, DriftwoodClient> connections = new HashMap<>();
     private final Clients unrecorded;
     private final Balancer balancer;
     private final Customers customers;
@@ -164,7 +166,7 @@ public final class Load {
     /** Whoever makes faults ends them with the load, and the audit waits for the last node to return. */
     private void audit(Clients recorded, LineFile<Event> history) {
         Deadline patience = Deadline.after(SETTLING);
-        for (DriftwoodClient node : cluster.clients()) {
+        for (DriftwoodClient node : connections.values()) {
             patience.await(node::isReady);
         }
         Map<String, Digest> contents = new HashMap<>();
@@ -183,7 +185,7 @@ public final class Load {
         for (ClusterFile.Node node : cluster.nodes()) {
             clients.add(
                     new Event.Node(node.name(), node.role(), node.rack()),
-                    new DriftwoodClient(node.url(), cluster.token()));
+                    connections.computeIfAbsent(node.url(), url -> DriftwoodClient.withOwnConnections(url, cluster.token())));
         }
         return clients;
     }
