@@ -135,9 +135,9 @@ class Fleet:
         config.touch(mode=0o600)
         config.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
         cores = sorted(os.sched_getaffinity(0))
-        share = max(1, len(cores) // self.options.each)
+        share = self.options.cores or max(1, len(cores) // self.options.each)
         pinned = [cores[(node.slot * share + i) % len(cores)] for i in range(share)]
-        command = ["taskset", "-c", ",".join(map(str, cores if self.options.unpinned else pinned))]
+        command = ["taskset", "-c", ",".join(map(str, pinned))]
         command += [self.options.release / "bin/driftwood", "node", "--config", config]
         with open(self.options.dir / f"{node.name}.log", "a") as log:
             child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
@@ -174,8 +174,8 @@ def main():
     parser.add_argument("--hosts", required=True, help="every machine that runs nodes, with commas between")
     parser.add_argument("--secret-file", type=Path, required=True, help="random bytes, the same on every machine")
     parser.add_argument("--machine", type=int, help="this one's place among the hosts, from 0")
-    parser.add_argument("--each", type=int, default=1, help="nodes on each machine, which share its cores evenly")
-    parser.add_argument("--unpinned", action="store_true", help="let each node use any core")
+    parser.add_argument("--each", type=int, default=1, help="nodes on each machine")
+    parser.add_argument("--cores", type=int, help="pin each node to so many, in turn; default: an even share")
     parser.add_argument("--racks", type=int, default=6)
     parser.add_argument("--release", type=Path, default=Path("/opt/driftwood"))
     parser.add_argument("--dir", type=Path, default=Path("."), help="for the nodes' data and logs")

@@ -185,7 +185,8 @@ public final class Load {
         for (ClusterFile.Node node : cluster.nodes()) {
             clients.add(
                     new Event.Node(node.name(), node.role(), node.rack()),
-                    connections.computeIfAbsent(node.url(), url -> DriftwoodClient.withOwnConnections(url, cluster.token())));
+                    connections.computeIfAbsent(
+                            node.url(), url -> DriftwoodClient.withOwnConnections(url, cluster.token())));
         }
         return clients;
     }
