@@ -43,6 +43,10 @@ public final class Quotes implements Market {
 
     private static final Duration LATER_REPLIES = Duration.ofMillis(20);
     private static final Duration MEMORY = Duration.ofSeconds(5);
+
+    /** A holder that spoke this recently is not asked again, so a node that ships very often lives on its receipts. */
+    private static final Duration FRESH = Duration.ofMillis(50);
+
     private static final int NEAR_BYSTANDERS = 4;
     private static final int FAR_BYSTANDERS = 4;
     private static final int QUOTES_AVERAGED = 16;
@@ -104,12 +108,15 @@ public final class Quotes implements Market {
     public List<Offer> ask(List<Candidate> candidates, Effect.Read read, Predicate<Offer> isGoodEnough) {
         var replies = new LinkedBlockingQueue<Optional<Offer>>();
         Deadline first = Deadline.after(FIRST_REPLY);
-        candidates.forEach(each -> Thread.startVirtualThread(() -> replies.add(ask(each, inquiry(read), first))));
+        var byFreshness = candidates.stream().collect(Collectors.partitioningBy(this::isFresh));
+        List<Offer> offers = new ArrayList<>(recall(byFreshness.getOrDefault(true, List.of())));
+        List<Candidate> asked =
+                offers.stream().anyMatch(isGoodEnough) ? List.of() : byFreshness.getOrDefault(false, List.of());
+        asked.forEach(each -> Thread.startVirtualThread(() -> replies.add(ask(each, inquiry(read), first))));
 
-        List<Offer> offers = new ArrayList<>();
-        Deadline deadline = first;
+        Deadline deadline = offers.isEmpty() ? first : first.atMost(LATER_REPLIES);
         try {
-            for (int i = 0; i < candidates.size() && offers.stream().noneMatch(isGoodEnough); i++) {
+            for (int i = 0; i < asked.size() && offers.stream().noneMatch(isGoodEnough); i++) {
                 Optional<Offer> reply = replies.poll(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
                 if (reply != null && reply.isPresent()) {
                     offers.add(reply.get());
@@ -122,10 +129,15 @@ public final class Quotes implements Market {
         return offers;
     }
 
+    private boolean isFresh(Candidate candidate) {
+        Heard last = heard.getIfPresent(candidate.node());
+        return candidate.isHolder() && last != null && System.nanoTime() - last.atNanos() < FRESH.toNanos();
+    }
+
     private Optional<Offer> ask(Candidate candidate, Inquiry inquiry, Deadline deadline) {
         try {
             Quote quote = transport.call(candidate.node(), INQUIRE, inquiry, deadline);
-            remember(candidate.node(), quote);
+            remember(candidate.node(), quote, Duration.ZERO);
             return Optional.of(new Offer(candidate, quote));
         } catch (CallFailed _) {
             return Optional.empty();
@@ -164,8 +176,11 @@ public final class Quotes implements Market {
         return store.cacheBytes();
     }
 
-    void remember(NodeId node, Quote quote) {
-        heard.put(node, new Heard(quote, System.nanoTime()));
+    /** @param sent work that it has taken from here and has yet to count, so that more does not follow blindly */
+    void remember(NodeId node, Quote quote, Duration sent) {
+        long waitMicros = quote.getLongWaitMicros() + sent.toNanos() / 1000 / cores.count();
+        heard.put(
+                node, new Heard(quote.toBuilder().setLongWaitMicros(waitMicros).build(), System.nanoTime()));
         long waitNanos = quote.getIsDiskSlow() ? SLOW_DISK.toNanos() : 1000 * quote.getLongWaitMicros();
         usualWaitNanos.updateAndGet(usual -> usual + (waitNanos - usual) / QUOTES_AVERAGED);
     }

@@ -136,7 +136,8 @@ public final class Shipping implements Courier {
 
     /** A node that ships every such leg away would otherwise never learn what one costs. */
     private void learnFrom(NodeId node, Receipt receipt, Journey journey) {
-        quotes.remember(node, receipt.getQuote());
+        quotes.remember(
+                node, receipt.getQuote(), Duration.ofNanos(receipt.getTaken() ? receipt.getExpectedCpuNanos() : 0));
         if (receipt.hasExpectedReadBytes()) {
             habits.learn(
                     journey.code(),
