@@ -40,7 +40,12 @@ public sealed interface Effect {
         String key();
     }
 
-    record Write(String key, ByteString bytes, Condition condition) implements Mutation {}
+    /** @param isBlind whether it has no condition, and the function will never learn the version that it makes */
+    record Write(String key, ByteString bytes, Condition condition, boolean isBlind) implements Mutation {
+        public Write(String key, ByteString bytes, Condition condition) {
+            this(key, bytes, condition, false);
+        }
+    }
 
     /** Creates the object if it is missing. */
     record Append(String key, ByteString bytes) implements Mutation {}
