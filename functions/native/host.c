@@ -87,8 +87,7 @@ static int store(const char *key, size_t key_length, const void *bytes, size_t l
 int dw_host_write(const char *key, size_t key_length, const void *bytes, size_t length, int64_t condition,
                   dw_info *info) {
   if (condition != DW_ALWAYS) dw_fail("io_error", "files have no versions, so a write can have no condition");
-  dw_info ignored;
-  return store(key, key_length, bytes, length, O_TRUNC, info ? info : &ignored);
+  return store(key, key_length, bytes, length, O_TRUNC, info);
 }
 
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info) {

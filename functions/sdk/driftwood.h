@@ -160,12 +160,14 @@ static inline size_t dw_list(const char *prefix, const char *after, dw_entry *en
 
 /* Writes only if the condition holds. `written` may be NULL. */
 static inline bool dw_write_if(const char *key, const void *bytes, size_t length, int64_t condition, dw_info *written) {
-  return dw_host_write(key, strlen(key), bytes, length, condition, written) == 0;
+  dw_info ignored;
+  return dw_host_write(key, strlen(key), bytes, length, condition, written ? written : &ignored) == 0;
 }
 
-/* It does not tell the new version, which saves a commit when it is the function's only write. */
-static inline void dw_write(const char *key, const void *bytes, size_t length) {
-  dw_write_if(key, bytes, length, DW_ALWAYS, NULL);
+static inline dw_info dw_write(const char *key, const void *bytes, size_t length) {
+  dw_info written;
+  dw_write_if(key, bytes, length, DW_ALWAYS, &written);
+  return written;
 }
 
 /* Creates the object if it is missing. */

@@ -40,12 +40,7 @@ public sealed interface Effect {
         String key();
     }
 
-    /** @param isBlind whether it has no condition, and the function will never learn the version that it makes */
-    record Write(String key, ByteString bytes, Condition condition, boolean isBlind) implements Mutation {
-        public Write(String key, ByteString bytes, Condition condition) {
-            this(key, bytes, condition, false);
-        }
-    }
+    record Write(String key, ByteString bytes, Condition condition) implements Mutation {}
 
     /** Creates the object if it is missing. */
     record Append(String key, ByteString bytes) implements Mutation {}

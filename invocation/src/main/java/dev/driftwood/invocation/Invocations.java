@@ -6,7 +6,6 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.InvocationReply.Reason;
-import dev.driftwood.invocation.attempt.CommitPath;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.Digests;
@@ -112,7 +111,7 @@ public final class Invocations {
         var send = new Send(homes, homeOf(request.getId()), request);
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
-            if (CommitPath.CHOSEN != CommitPath.FIRST && wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
+            if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
                 startThenAccept(send, admission.get());
             } else {
                 acceptThenStart(send, admission.get());
@@ -124,9 +123,6 @@ public final class Invocations {
                         Reason.CONFLICT, "this id already names a request with another function or other arguments");
             }
             Entry entry = await(send.home(), verdict, waiter, Deadline.after(wait));
-            if (entry.hasForeseen()) {
-                entry = homes.find(send.home(), request.getId()).orElse(entry);
-            }
             if (verdict.getGranted()) {
                 headStarts.sawNew();
             } else {
@@ -146,13 +142,10 @@ public final class Invocations {
         try (admission) {
             host.startEarly(send.request());
         }
-        if (CommitPath.CHOSEN == CommitPath.PARALLEL) {
-            var _ = send.acceptFirst();
-        }
         if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(8))))) {
             return;
         }
-        if (host.hasRoom() && CommitPath.CHOSEN != CommitPath.PATIENT) {
+        if (host.hasRoom()) {
             send.acceptForAnotherAttempt().ifPresent(granted -> host.start(send.home(), granted));
         } else {
             var _ = send.acceptFirst();

@@ -19,12 +19,6 @@ public interface GroupCalls {
     ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown;
 
-    /** The same, for a command that nobody waits for. It is held back a little, to share the next one's entry. */
-    default ByteString proposeUnhurried(Recipient to, MachineId machine, ByteString command, Deadline deadline)
-            throws NotApplied, OutcomeUnknown {
-        return propose(to, machine, command, deadline);
-    }
-
     /** Answers from a state that includes every command that was committed before this call began. */
     ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied;
 }

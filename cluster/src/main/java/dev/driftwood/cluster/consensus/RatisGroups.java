@@ -130,15 +130,6 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     @Override
-    public ByteString proposeUnhurried(Recipient to, MachineId machine, ByteString command, Deadline deadline)
-            throws NotApplied, OutcomeUnknown {
-        return router.propose(
-                groupOf(to),
-                command(machine, command).toBuilder().setUnhurried(true).build(),
-                deadline);
-    }
-
-    @Override
     public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
         return router.query(groupOf(to), command(machine, query), deadline);
     }

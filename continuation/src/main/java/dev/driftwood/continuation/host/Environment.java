@@ -138,10 +138,6 @@ public final class Environment {
         }
     }
 
-    boolean hasOpen(String key) {
-        return descriptors.files().stream().anyMatch(file -> file.pin().key().equals(key));
-    }
-
     void print(MemorySegment bytes) {
         if (bytes.byteSize() > outputLimit - stdout.size()) {
             throw new Failure(Failed.OUTPUT_LIMIT, "it prints more than " + outputLimit + " bytes");

@@ -114,12 +114,7 @@ final class SdkCalls {
 
     static long write(Environment environment, Arguments call) {
         Condition condition = condition(call.i64(4));
-        boolean unseen = condition instanceof Condition.Always && call.u32(5) == 0;
-        return mutate(
-                environment,
-                call,
-                call.u32(5),
-                (key, bytes) -> new Effect.Write(key, bytes, condition, unseen && !environment.hasOpen(key)));
+        return mutate(environment, call, call.u32(5), (key, bytes) -> new Effect.Write(key, bytes, condition));
     }
 
     static long append(Environment environment, Arguments call) {
@@ -159,7 +154,7 @@ final class SdkCalls {
                 bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
         if (answer instanceof Answer.Written written) {
             environment.repin(key, written);
-            return infoAddress == 0 ? DONE : putInfo(info, 0, written.version(), written.size());
+            return putInfo(info, 0, written.version(), written.size());
         }
         return CONDITION_FAILED;
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -8,16 +7,12 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeUnreachable;
-import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.placement.Place;
 import dev.driftwood.invocation.placement.Placement;
-import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -31,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public record EffectHandler(
         Placement placement, Courier courier, Workers workers, StoreEffects store, Steps steps, Followers followers) {
-    private static final int MAX_BYTES_AHEAD = 256 << 10;
     private static final Logger LOG = LoggerFactory.getLogger(EffectHandler.class);
 
     /** Returns the invocation's entry if it ended here, and its gateway should be told. */
@@ -57,9 +51,6 @@ public record EffectHandler(
                     }
                     attempt.journey().refusedBy(node);
                 }
-                if (effect instanceof Effect.Write write && mayRunAhead(attempt, write)) {
-                    return runAhead(attempt, write, rest);
-                }
                 step = resume(attempt, effect, rest);
             }
         }
@@ -67,66 +58,6 @@ public record EffectHandler(
             return finish(attempt, outcome);
         }
         throw new Superseded("this node abandoned it: " + step);
-    }
-
-    private static boolean mayRunAhead(Attempt attempt, Effect.Write write) {
-        return CommitPath.CHOSEN == CommitPath.AHEAD
-                && write.isBlind()
-                && !attempt.isAccepted()
-                && write.bytes().size() <= MAX_BYTES_AHEAD
-                && StoreEffects.rejectBadName(write.key()).isEmpty()
-                && StoreEffects.deny(write, Grants.of(attempt.request().getCode()))
-                        .isEmpty();
-    }
-
-    /** Resumes as if the write had applied. If the function then ends, its intent and its outcome share an entry. */
-    private Optional<Entry> runAhead(Attempt attempt, Effect.Write write, Continuation rest)
-            throws Doomed, Superseded, HomeUnreachable {
-        History history = attempt.history();
-        history.note(write);
-        Intent intent = history.intent(write.key());
-        attempt.journey().resumed(write, rest, false);
-        Step next = turn(
-                attempt, () -> rest.resume(new Answer.Written(1, write.bytes().size())));
-        try (Continuation _ = next instanceof Step.Yielded yielded ? yielded.rest() : null) {
-            if (!(next instanceof Step.Finished(var outcome, var _))) {
-                steps.intend(attempt, intent);
-            } else if (steps.foresee(attempt, intent, attempt.ending(outcome))) {
-                Optional<Entry> ended = writeForeseen(attempt, write, attempt.ending(outcome));
-                if (ended.isPresent()) {
-                    return ended;
-                }
-            }
-            history.advance(intent);
-            Answer answer =
-                    history.answer(() -> store.write(write, attempt.number().write(0), history.mark()));
-            return answer instanceof Answer.Rejected(var why)
-                    ? finish(attempt, new Outcome.Failed(Outcome.Failed.REJECTED, why, ""))
-                    : handle(attempt, next);
-        }
-    }
-
-    /** While an ending is foreseen its record cannot be shown, so a slow write gives the short cut up. */
-    private Optional<Entry> writeForeseen(Attempt attempt, Effect.Write write, Ending ending)
-            throws Superseded, HomeUnreachable {
-        InvocationNumber number = attempt.number();
-        try {
-            Deadline soon = Deadline.after(Duration.ofMillis(500));
-            if (store.write(write, number.write(0), attempt.history().mark(), soon)
-                    instanceof Answer.Written(long version, var _)) {
-                Thread.startVirtualThread(() -> steps.homes().confirm(number, version));
-                return Optional.of(Entry.newBuilder()
-                        .setRequest(attempt.request())
-                        .setAttempts(1)
-                        .setEnding(ending)
-                        .addWrites(AppliedWrite.newBuilder().setKey(write.key()).setVersion(version))
-                        .build());
-            }
-        } catch (StoreException | Doomed _) {
-            // It is tried again in the ordinary way.
-        }
-        steps.homes().withdraw(number);
-        return Optional.empty();
     }
 
     private Step resume(Attempt attempt, Effect effect, Continuation rest) throws Doomed, Superseded, HomeUnreachable {

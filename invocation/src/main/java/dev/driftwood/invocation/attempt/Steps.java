@@ -27,16 +27,6 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         attempt.history().learnMark(verdict.getMark());
     }
 
-    /** Returns whether home holds the ending too. It holds the intent in any case. */
-    boolean foresee(Attempt attempt, Intent intent, Ending ending) throws Superseded, HomeUnreachable {
-        if (!attempt.isAccepted()
-                && claim(attempt, FirstStep.newBuilder().setIntent(intent).setEnding(ending))) {
-            return true;
-        }
-        intend(attempt, intent);
-        return false;
-    }
-
     /** Returns the ended entry, if its gateway has yet to hear of it. */
     Optional<Entry> finish(Attempt attempt, Ending ending) throws Superseded, HomeUnreachable {
         if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setEnding(ending))) {

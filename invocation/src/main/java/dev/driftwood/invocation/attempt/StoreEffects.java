@@ -150,10 +150,7 @@ public final class StoreEffects {
     }
 
     Answer write(Effect.Mutation effect, WriteId id, long mark) throws Doomed, Superseded {
-        return write(effect, id, mark, patience(Recordings.payload(effect).size()));
-    }
-
-    Answer write(Effect.Mutation effect, WriteId id, long mark, Deadline deadline) throws Doomed, Superseded {
+        Deadline deadline = patience(Recordings.payload(effect).size());
         try {
             return answerTo(effect, store.write(mutation(effect), id, mark, deadline));
         } catch (StoreException.DiskFull full) {
@@ -174,7 +171,7 @@ public final class StoreEffects {
     private static Mutation mutation(Effect.Mutation effect) {
         ObjectName name = ObjectName.parse(effect.key());
         return switch (effect) {
-            case Effect.Write(var _, var bytes, var condition, var _) ->
+            case Effect.Write(var _, var bytes, var condition) ->
                 new Mutation.Put(name, bytes, metadata(name), condition(condition));
             case Effect.Append(var _, var bytes) -> new Mutation.Append(name, bytes);
             case Effect.Delete(var _, var condition) -> new Mutation.Delete(name, condition(condition));

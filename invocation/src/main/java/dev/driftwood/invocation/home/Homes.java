@@ -31,43 +31,7 @@ public final class Homes {
         this.groups = groups;
     }
 
-    /** An entry whose ending is foreseen is not shown, since its client may have been told that ending. */
     public Optional<Entry> find(ShardId home, String id) throws HomeUnreachable {
-        Deadline deadline = Deadline.after(PATIENCE);
-        Optional<Entry> entry = look(home, id);
-        for (boolean first = true; entry.filter(Entry::hasForeseen).isPresent(); first = false) {
-            if (first) {
-                age(home, Map.of());
-            } else if (!deadline.pause(Duration.ofMillis(50))) {
-                throw new HomeUnreachable(true, new NotApplied("its write is not settled yet"));
-            }
-            entry = look(home, id);
-        }
-        return entry;
-    }
-
-    /** Tells home that the write of a foreseen ending has applied. */
-    public void confirm(InvocationNumber number, long version) {
-        var finish = Command.Finish.newBuilder()
-                .setSequence(number.sequence())
-                .setStep(1)
-                .setPreviousWriteVersion(version);
-        try {
-            groups.proposeUnhurried(
-                    number.home(),
-                    HomeMachine.ID,
-                    Command.newBuilder().setFinish(finish).build().toByteString(),
-                    Deadline.after(PATIENCE));
-        } catch (NotApplied | OutcomeUnknown _) {
-            // Recovery will find the write applied.
-        }
-    }
-
-    public void withdraw(InvocationNumber number) throws HomeUnreachable {
-        commit(number.home(), Command.newBuilder().setWithdraw(number.sequence()));
-    }
-
-    private Optional<Entry> look(ShardId home, String id) throws HomeUnreachable {
         try {
             ByteString query = ByteString.copyFromUtf8(id);
             return entryOf(verdict(groups.query(home, HomeMachine.ID, query, Deadline.after(PATIENCE))));

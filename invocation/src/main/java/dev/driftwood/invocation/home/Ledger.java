@@ -66,7 +66,6 @@ final class Ledger {
             case AGE -> age(command.getAge());
             case REPRIEVE -> reprieve(command.getReprieve());
             case EXPIRE -> expire(command.getExpire());
-            case WITHDRAW -> withdraw(command.getWithdraw());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
     }
@@ -85,22 +84,19 @@ final class Ledger {
     }
 
     private Verdict takeFirstStep(Entry entry, FirstStep first) {
-        Verdict step = DENIED;
-        if (first.hasIntent()) {
-            step = intend(Command.Intend.newBuilder()
-                    .setSequence(entry.getSequence())
-                    .setIntent(first.getIntent())
-                    .build());
-            if (first.hasEnding() && step.getGranted() && entry.getIntents() == 0) {
-                entries.update(
-                        running(entry.getSequence()).orElseThrow().toBuilder().setForeseen(first.getEnding()));
-            }
-        } else if (first.hasEnding()) {
-            step = finish(Command.Finish.newBuilder()
-                    .setSequence(entry.getSequence())
-                    .setEnding(first.getEnding())
-                    .build());
-        }
+        Verdict step = switch (first.getKindCase()) {
+            case INTENT ->
+                intend(Command.Intend.newBuilder()
+                        .setSequence(entry.getSequence())
+                        .setIntent(first.getIntent())
+                        .build());
+            case ENDING ->
+                finish(Command.Finish.newBuilder()
+                        .setSequence(entry.getSequence())
+                        .setEnding(first.getEnding())
+                        .build());
+            case KIND_NOT_SET -> DENIED;
+        };
         return verdict(true, step.hasEntry() ? step.getEntry() : entry).toBuilder()
                 .setTookStep(step.getGranted())
                 .build();
@@ -112,7 +108,7 @@ final class Ledger {
             return DENIED;
         }
         Entry entry = running.get();
-        if (intend.getStep() == entry.getIntents() && !entry.hasForeseen()) {
+        if (intend.getStep() == entry.getIntents()) {
             entries.putIntent(entry.getSequence(), intend.getStep(), intend.getIntent());
             entries.update(entry.toBuilder()
                     .setIntents(entry.getIntents() + 1)
@@ -129,12 +125,6 @@ final class Ledger {
                 .filter(entry -> entry.getIntents() == finish.getStep())
                 .map(entry -> end(entry, finish.getPreviousWriteVersion(), finish.getEnding()))
                 .orElseGet(() -> show(finish.getSequence()));
-    }
-
-    private Verdict withdraw(long sequence) {
-        entries.unfinished(sequence)
-                .ifPresent(entry -> entries.update(entry.toBuilder().clearForeseen()));
-        return DENIED;
     }
 
     private Verdict close(Command.Close close) {
@@ -194,9 +184,6 @@ final class Ledger {
                 .setAttempts(entry.getAttempts())
                 .setEnding(ending)
                 .setEndedInPeriod(entries.counters().getPeriod());
-        if (entry.hasForeseen() && lastWriteVersion != 0) {
-            ended.setEnding(entry.getForeseen()).setAttempts(1);
-        }
         List<Intent> intents = entries.intents(entry);
         for (int step = 0; step < intents.size(); step++) {
             long version =

@@ -33,15 +33,13 @@ final class Proposer {
 
     private static final int WORTH_AN_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES / 4;
 
-    private static final Duration LINGER = Duration.ofMillis(300);
-
     @FunctionalInterface
     interface Log {
         /** Does not block. It fails with {@link NotApplied} if the entry will never be in a log. */
         CompletableFuture<List<ByteString>> commit(Batch batch);
     }
 
-    private record Waiting(Command command, CompletableFuture<ByteString> result, Deadline lingersUntil) {
+    private record Waiting(Command command, CompletableFuture<ByteString> result) {
         int bytes() {
             return command.getBody().size() + COMMAND_OVERHEAD_BYTES;
         }
@@ -67,9 +65,8 @@ final class Proposer {
     }
 
     ByteString propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        var waiting = new Waiting(command, new CompletableFuture<>(), Deadline.after(LINGER));
-        enqueue(waiting);
-        if (!(command.getUnhurried() && findsCompany(waiting)) && beginDraining()) {
+        var waiting = new Waiting(command, new CompletableFuture<>());
+        if (enqueue(waiting)) {
             if (nextEntry.hasPassed() && !turn.hasQueuedThreads() && turn.tryAcquire()) {
                 commitNextEntry();
             } else {
@@ -109,25 +106,13 @@ final class Proposer {
         throw new OutcomeUnknown(String.valueOf(done.exceptionNow().getMessage()));
     }
 
-    private static boolean findsCompany(Waiting waiting) {
-        try {
-            return Alarms.await(waiting.result, waiting.lingersUntil);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-    }
-
-    private synchronized void enqueue(Waiting waiting) throws NotApplied {
+    /** Returns whether the caller must see to the next entry. */
+    private synchronized boolean enqueue(Waiting waiting) throws NotApplied {
         if (queuedBytes + waiting.bytes() > MAX_QUEUED_BYTES) {
             throw new NotApplied("the leader has too many commands waiting");
         }
         queue.add(waiting);
         queuedBytes += waiting.bytes();
-    }
-
-    /** Returns whether the caller must see to the next entry. */
-    private synchronized boolean beginDraining() {
         boolean first = !draining;
         draining = true;
         return first;
@@ -174,8 +159,7 @@ final class Proposer {
 
     /** Returns whether more commands are waiting. A lone writer would gain no company by a gap, nor would a backlog. */
     private synchronized boolean endEntry(int commands, Deadline afterGap) {
-        draining = !queue.stream()
-                .allMatch(waiting -> waiting.command.getUnhurried() && !waiting.lingersUntil.hasPassed());
+        draining = !queue.isEmpty();
         if ((draining || commands > 1) && queuedBytes < WORTH_AN_ENTRY_BYTES) {
             nextEntry = afterGap;
         }
