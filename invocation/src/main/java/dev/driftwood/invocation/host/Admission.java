@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.host;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Counter;
 import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
@@ -48,6 +51,7 @@ public final class Admission {
     private final Habits habits;
     private final BooleanSupplier hasMemory;
     private final LongSupplier nanoTime;
+    private final Meter.MeterProvider<Counter> refusals;
 
     /** Hashes of ids. A collision only puts an invocation in the wrong line. */
     private final AtomicIntegerArray turnedAway = new AtomicIntegerArray(REFUSALS_REMEMBERED);
@@ -65,13 +69,17 @@ public final class Admission {
             Demand demand,
             Habits habits,
             BooleanSupplier hasMemory,
-            LongSupplier nanoTime) {
+            LongSupplier nanoTime,
+MeterRegistry metrics) {
         this.cores = cores;
         this.turnstile = turnstile;
         this.demand = demand;
         this.habits = habits;
         this.hasMemory = hasMemory;
         this.nanoTime = nanoTime;
+        refusals = Counter.builder("driftwood.refusals")
+                .description("Invocations that were shed, by what was short: workers, memory, or the pace that lag allows")
+                .withRegistry(metrics);
         unseenAt = longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
     }
 
@@ -108,10 +116,17 @@ public final class Admission {
         String code = request.getCode().getHash();
         Demand.Standing flow = demand.standingOf(code, request.getArguments());
         if (!hasRoom()) {
-            return false;
+            return refuse(hasMemory.getAsBoolean() ? "workers" : "memory");
         }
-        boolean hasWorkers = follows ? admits(cores.waitFor(true), 1) : hasWorkersFor(flow, habits.startsShort(code));
-        return hasWorkers && passes(request.getId(), flow.name());
+        if (!(follows ? admits(cores.waitFor(true), 1) : hasWorkersFor(flow, habits.startsShort(code)))) {
+            return refuse("workers");
+        }
+        return passes(request.getId(), flow.name()) || refuse("pace");
+    }
+
+    private boolean refuse(String shortOf) {
+        refusals.withTag("short_of", shortOf).increment();
+        return false;
     }
 
     private boolean passes(String id, String flow) {

@@ -18,9 +18,13 @@ import java.util.function.LongSupplier;
  * it waits for them to park or end. That cannot deadlock: when those that hold the memory are all waiting too, the
  * oldest evicts the youngest, whose home will start it again. Large heaps leave a share free, so that they never starve
  * small functions.
+ *
+ * <p>A huge heap is never spilled. It would be in memory twice while it was written, and push all else out of the page
+ * cache, only to let in another that would go the same way. Huge heaps take turns instead.
  */
 public final class Lodgings implements AutoCloseable {
     private static final double LARGE_SHARE = 1.0 / 16;
+    private static final double HUGE_SHARE = 1.0 / 4;
     private static final double KEPT_FROM_LARGE = 0.15;
     private static final double KEPT_FROM_NEWCOMERS = 0.10;
 
@@ -68,8 +72,12 @@ public final class Lodgings implements AutoCloseable {
     }
 
     Optional<Budget.Lease> tryTake(Lodger lodger, long bytes) {
+        return isFree(bytes, keptFrom(lodger, bytes)) ? budget.tryTake(bytes) : Optional.empty();
+    }
+
+    private double keptFrom(Lodger lodger, long bytes) {
         boolean isLarge = (double) (lodger.bytes() + bytes) > (double) budget.capacityBytes() * LARGE_SHARE;
-        return !isLarge || isFree(bytes, KEPT_FROM_LARGE) ? budget.tryTake(bytes) : Optional.empty();
+        return isLarge ? KEPT_FROM_LARGE : 0;
     }
 
     /** For a continuation that is about to give back more, so it may use the shares that are kept free. */
@@ -88,7 +96,7 @@ public final class Lodgings implements AutoCloseable {
             Deadline deadline = Deadline.after(PATIENCE);
             Deadline evictAt = Deadline.after(A_WHILE);
             while (lease.isEmpty() && !lodger.isCancelled() && !deadline.hasPassed()) {
-                if (!spillOne() && deadline.pause(POLL) && evictAt.hasPassed()) {
+                if (!spillOneFor(lodger, bytes) && deadline.pause(POLL) && evictAt.hasPassed()) {
                     evictFor(lodger);
                     evictAt = Deadline.after(A_WHILE);
                 }
@@ -115,12 +123,19 @@ public final class Lodgings implements AutoCloseable {
         }
     }
 
-    private boolean spillOne() {
-        return parked.stream()
+    /** Not if spilling them all would still be too little, as while a huge heap waits for another. */
+    private boolean spillOneFor(Lodger lodger, long bytes) {
+        List<Parked> spillable = parked.stream().filter(this::isSpillable).toList();
+        long gain = spillable.stream().mapToLong(Parked::residentBytes).sum();
+        return isFree(bytes - gain, keptFrom(lodger, bytes)) && spillable.stream()
                 .filter(each -> isFree(each.remainderBytes(), 0))
                 .max(Comparator.comparingLong(Parked::residentBytes))
                 .map(Parked::spill)
                 .orElse(false);
+    }
+
+    private boolean isSpillable(Parked continuation) {
+        return (double) continuation.residentBytes() <= (double) budget.capacityBytes() * HUGE_SHARE;
     }
 
     private void relieve() {
@@ -130,7 +145,7 @@ public final class Lodgings implements AutoCloseable {
                 if (isFree(0, COMFORTABLY_FREE)) {
                     break;
                 }
-                if (each.hasWaited(A_WHILE)) {
+                if (isSpillable(each) && each.hasWaited(A_WHILE)) {
                     var _ = each.spill();
                 }
             }
