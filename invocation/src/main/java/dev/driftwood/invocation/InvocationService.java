@@ -102,7 +102,8 @@ public final class InvocationService implements AutoCloseable {
         modules = new Modules(cluster.store(), settings.engine(), settings.cores());
         functions = new Functions(cluster.store(), modules);
         reports = new Reports(transport, cluster.maps(), claims);
-        admission = new Admission(workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime, metrics);
+        admission = new Admission(
+                workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime, metrics);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,

@@ -1,13 +1,13 @@
 package dev.driftwood.invocation.host;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.Counter;
 import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.wire.Request;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class Admission {
             Habits habits,
             BooleanSupplier hasMemory,
             LongSupplier nanoTime,
-MeterRegistry metrics) {
+            MeterRegistry metrics) {
         this.cores = cores;
         this.turnstile = turnstile;
         this.demand = demand;
@@ -78,7 +78,8 @@ MeterRegistry metrics) {
         this.hasMemory = hasMemory;
         this.nanoTime = nanoTime;
         refusals = Counter.builder("driftwood.refusals")
-                .description("Invocations that were shed, by what was short: workers, memory, or the pace that lag allows")
+                .description(
+                        "Invocations that were shed, by what was short: workers, memory, or the pace that lag allows")
                 .withRegistry(metrics);
         unseenAt = longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
     }

@@ -127,11 +127,12 @@ public final class Lodgings implements AutoCloseable {
     private boolean spillOneFor(Lodger lodger, long bytes) {
         List<Parked> spillable = parked.stream().filter(this::isSpillable).toList();
         long gain = spillable.stream().mapToLong(Parked::residentBytes).sum();
-        return isFree(bytes - gain, keptFrom(lodger, bytes)) && spillable.stream()
-                .filter(each -> isFree(each.remainderBytes(), 0))
-                .max(Comparator.comparingLong(Parked::residentBytes))
-                .map(Parked::spill)
-                .orElse(false);
+        return isFree(bytes - gain, keptFrom(lodger, bytes))
+                && spillable.stream()
+                        .filter(each -> isFree(each.remainderBytes(), 0))
+                        .max(Comparator.comparingLong(Parked::residentBytes))
+                        .map(Parked::spill)
+                        .orElse(false);
     }
 
     private boolean isSpillable(Parked continuation) {

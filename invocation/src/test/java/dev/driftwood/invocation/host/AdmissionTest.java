@@ -21,8 +21,8 @@ class AdmissionTest {
     private int objects;
     private final Demand demand = new Demand(() -> now);
     private final Turnstile turnstile = new Turnstile(2, () -> Duration.ZERO, new SimpleMeterRegistry());
-    private final Admission admission =
-            new Admission(new IdleCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
+    private final Admission admission = new Admission(
+            new IdleCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
 
     @Test
     void aBurstIsAdmittedThoughItsQueueIsLong() {

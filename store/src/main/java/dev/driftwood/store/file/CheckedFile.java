@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.zip.CRC32C;
@@ -27,7 +28,7 @@ public final class CheckedFile implements AutoCloseable {
     private static final int STEP_BYTES = 256 << 10;
 
     private static final int SUMS_PER_LOAD = 256;
-    private static final int MAX_IDLE_SCRATCH_BUFFERS = 16;
+    private static final int MAX_IDLE_SCRATCH_BUFFERS = 32;
     private static final BlockingQueue<ByteBuffer> SCRATCH = new ArrayBlockingQueue<>(MAX_IDLE_SCRATCH_BUFFERS);
 
     private static final int MAX_READS_AT_THE_DISK = 16;
@@ -41,6 +42,19 @@ public final class CheckedFile implements AutoCloseable {
     private final ByteBuffer sums = ByteBuffer.allocate(SUMS_PER_LOAD * Integer.BYTES);
     private long firstLoadedSum = -1;
 
+    /** Returns how many bytes it read. It may be repeated. */
+    private interface Step {
+        int run() throws IOException;
+    }
+
+    private static final class NotCached extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotCached() {
+            super(null, null, false, false);
+        }
+    }
+
     CheckedFile(Path path, StoredFile file) throws IOException {
         this.path = path;
         this.file = file;
@@ -52,7 +66,9 @@ public final class CheckedFile implements AutoCloseable {
         int length = into.remaining();
         Objects.checkFromIndexSize(offset, length, file.getSize());
         for (int done = 0; done < length; ) {
-            done += readStep(offset + done, into.slice(into.position() + done, Math.min(length - done, STEP_BYTES)));
+            long at = offset + done;
+            ByteBuffer room = into.slice(into.position() + done, Math.min(length - done, STEP_BYTES));
+            done += sparingTheCarrier(() -> readStep(at, room.clear()));
         }
         into.position(into.limit());
     }
@@ -62,11 +78,17 @@ public final class CheckedFile implements AutoCloseable {
         Objects.checkFromIndexSize(offset, length, file.getSize());
         long end = Math.min(file.getSize(), FileFormat.blocks(offset + length) * BLOCK_BYTES);
         long first = offset - offset % BLOCK_BYTES;
+        for (long at = first; at < end; at += STEP_BYTES) {
+            long from = at;
+            sparingTheCarrier(() -> verifyStep(from, (int) Math.min(STEP_BYTES, end - from)));
+        }
+    }
+
+    private int verifyStep(long offset, int length) throws IOException {
         ByteBuffer scratch = borrowScratch();
         try {
-            for (long at = first; at < end; at += STEP_BYTES) {
-                readBlocks(at, scratch.slice(0, (int) Math.min(STEP_BYTES, end - at)));
-            }
+            readBlocks(offset, scratch.slice(0, length));
+            return length;
         } finally {
             SCRATCH.offer(scratch);
         }
@@ -76,7 +98,10 @@ public final class CheckedFile implements AutoCloseable {
     public void verifyFooter() throws IOException {
         long length = FileFormat.lengthOnDisk(file.getSize());
         ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
-        fill(footer, length - Long.BYTES);
+        sparingTheCarrier(() -> {
+            fill(footer.clear(), length - Long.BYTES);
+            return Long.BYTES;
+        });
         if (footer.getLong(0) != FileFormat.FOOTER || channel.size() != length) {
             throw new DamagedFileException(path, "its footer is wrong, or of an unknown version");
         }
@@ -138,16 +163,41 @@ public final class CheckedFile implements AutoCloseable {
     }
 
     /**
-     * Fills a buffer from its start. A virtual thread that waits for a disk keeps its carrier, and a small node has one or
-     * two, so a slow disk would stop consensus too. What is not in the page cache is therefore read by a platform thread.
+     * A virtual thread that waits for a disk keeps its carrier, and a small node has one or two, so a slow disk would stop
+     * consensus too. A step that misses the page cache is therefore begun again by a platform thread. It holds no scratch
+     * buffer meanwhile, since thousands may be waiting.
      */
+    private static int sparingTheCarrier(Step step) throws IOException {
+        try {
+            return step.run();
+        } catch (NotCached _) {
+            var atTheDisk = new CompletableFuture<Integer>();
+            DISK_THREADS.execute(() -> {
+                try {
+                    atTheDisk.complete(step.run());
+                } catch (IOException | RuntimeException e) {
+                    atTheDisk.completeExceptionally(e);
+                }
+            });
+            try {
+                return atTheDisk.join();
+            } catch (CompletionException e) {
+                if (e.getCause() instanceof IOException failure) {
+                    throw failure;
+                }
+                throw e;
+            }
+        }
+    }
+
+    /** Fills a buffer from its start. */
     private void fill(ByteBuffer buffer, long position) throws IOException {
         if (!Thread.currentThread().isVirtual()) {
             fillRest(buffer, position);
         } else if (buffer.isDirect()) {
             PageCache.read(channel, position, buffer);
             if (buffer.hasRemaining()) {
-                fillRestWithoutCarrier(buffer, position);
+                fillRestIfCached(buffer, position);
             }
         } else {
             ByteBuffer scratch = borrowScratch();
@@ -161,22 +211,13 @@ public final class CheckedFile implements AutoCloseable {
         }
     }
 
-    private void fillRestWithoutCarrier(ByteBuffer buffer, long position) throws IOException {
+    private void fillRestIfCached(ByteBuffer buffer, long position) throws IOException {
         boolean isCached = position + buffer.limit() <= channel.size()
                 && isInPageCache(position + buffer.position(), buffer.remaining());
         if (!isCached) {
-            CompletableFuture.runAsync(() -> tryToFillRest(buffer, position), DISK_THREADS)
-                    .join();
+            throw new NotCached();
         }
         fillRest(buffer, position);
-    }
-
-    private void tryToFillRest(ByteBuffer buffer, long position) {
-        try {
-            fillRest(buffer, position);
-        } catch (IOException _) {
-            // The read that follows meets the same failure, and reports it.
-        }
     }
 
     private void fillRest(ByteBuffer buffer, long position) throws IOException {
