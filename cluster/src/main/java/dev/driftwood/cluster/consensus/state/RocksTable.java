@@ -17,7 +17,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.WriteBatchWithIndex;
 
 /**
  * One machine's keys for the length of one call: a snapshot for a query, or the database under an entry's pending
@@ -26,12 +25,12 @@ import org.rocksdb.WriteBatchWithIndex;
 final class RocksTable implements Table, AutoCloseable {
     private final RocksDB db;
     private final ReadOptions reading;
-    private final @Nullable WriteBatchWithIndex pending;
+    private final @Nullable PendingWrites pending;
     private final int machine;
     private final List<Cursor> cursors = new ArrayList<>();
     private boolean closed;
 
-    RocksTable(RocksDB db, ReadOptions reading, @Nullable WriteBatchWithIndex pending, int machine) {
+    RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine) {
         this.db = db;
         this.reading = reading;
         this.pending = pending;
@@ -41,9 +40,10 @@ final class RocksTable implements Table, AutoCloseable {
     @Override
     public Optional<ByteString> get(ByteString key) {
         try {
-            byte[] value = pending == null
-                    ? db.get(reading, stored(key))
-                    : pending.getFromBatchAndDB(db, reading, stored(key));
+            if (pending != null) {
+                return pending.get(stored(key));
+            }
+            byte[] value = db.get(reading, stored(key));
             return value == null ? Optional.empty() : Optional.of(unsafeWrap(value));
         } catch (RocksDBException e) {
             throw Damaged.shownBy(e, "cannot read a key");
@@ -69,20 +69,12 @@ final class RocksTable implements Table, AutoCloseable {
 
     @Override
     public void put(ByteString key, ByteString value) {
-        try {
-            Objects.requireNonNull(pending, "a query cannot write").put(stored(key), value.toByteArray());
-        } catch (RocksDBException e) {
-            throw new IllegalStateException(e);
-        }
+        Objects.requireNonNull(pending, "a query cannot write").set(stored(key), Optional.of(value));
     }
 
     @Override
     public void delete(ByteString key) {
-        try {
-            Objects.requireNonNull(pending, "a query cannot write").delete(stored(key));
-        } catch (RocksDBException e) {
-            throw new IllegalStateException(e);
-        }
+        Objects.requireNonNull(pending, "a query cannot write").set(stored(key), Optional.empty());
     }
 
     @Override
@@ -126,7 +118,14 @@ final class RocksTable implements Table, AutoCloseable {
             upper = new Slice(to);
             bounded = new ReadOptions(reading).setIterateLowerBound(lower).setIterateUpperBound(upper);
             RocksIterator base = db.newIterator(bounded);
-            iterator = pending == null ? base : pending.newIteratorWithBase(base, bounded);
+            iterator = pending == null ? base : pending.over(base, bounded);
+            revealWrites();
+        }
+
+        void revealWrites() {
+            if (pending != null) {
+                pending.reveal(from, to);
+            }
         }
 
         @Nullable
@@ -176,6 +175,7 @@ final class RocksTable implements Table, AutoCloseable {
                 throw new NoSuchElementException();
             }
             checkOpen();
+            cursor.revealWrites();
             cursor.iterator.next();
             next = cursor.current();
             return entry;

@@ -34,7 +34,6 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteBatchWithIndex;
 
 /**
  * One replica's database. One thread applies entries; any thread may read.
@@ -119,7 +118,7 @@ public final class State implements AutoCloseable {
                 applied().toBuilder().setTerm(term).setIndex(index).build(),
                 context().roster());
         var replies = new ArrayList<Reply>(commands.size());
-        try (var pending = new WriteBatchWithIndex(true)) {
+        try (var pending = new PendingWrites(db)) {
             for (Command command : commands) {
                 if (command.getMachine() == Lineage.SPLIT_STEP) {
                     Mark before = next;
@@ -143,7 +142,7 @@ public final class State implements AutoCloseable {
         return replies;
     }
 
-    private Reply run(Command command, WriteBatchWithIndex pending, Context context, Machines machines) {
+    private Reply run(Command command, PendingWrites pending, Context context, Machines machines) {
         try (var table = new RocksTable(db, latest, pending, command.getMachine())) {
             return Reply.newBuilder()
                     .setResult(machines.get(command.getMachine()).apply(command.getBody(), table, context))
@@ -151,7 +150,7 @@ public final class State implements AutoCloseable {
         }
     }
 
-    private Mark split(Command step, Mark before, WriteBatchWithIndex pending, Machines machines) {
+    private Mark split(Command step, Mark before, PendingWrites pending, Machines machines) {
         Lineage after = before.lineage().after(step, group, before.applied);
         var next = new Mark(
                 group, before.applied.toBuilder().setFamily(after.family()).build(), before.context.roster());
@@ -161,7 +160,7 @@ public final class State implements AutoCloseable {
         return next;
     }
 
-    private void narrow(WriteBatchWithIndex pending, Context context, Machines machines) {
+    private void narrow(PendingWrites pending, Context context, Machines machines) {
         for (Machine machine : machines.all()) {
             try (var table = new RocksTable(db, latest, pending, machine.id().value())) {
                 machine.narrow(table, context);
@@ -181,7 +180,7 @@ public final class State implements AutoCloseable {
             throw failedWrite(e);
         }
         try (var copy = new State(child, folder, memory);
-                var pending = new WriteBatchWithIndex(true)) {
+                var pending = new PendingWrites(copy.db)) {
             if (!copy.lineage().pending().map(Split::child).equals(Optional.of(child))) {
                 return Optional.empty();
             }
@@ -205,7 +204,7 @@ public final class State implements AutoCloseable {
                 .addAllVoters(print(roster.voters()))
                 .addAllListeners(print(roster.listeners()))
                 .build();
-        try (var pending = new WriteBatchWithIndex(true)) {
+        try (var pending = new PendingWrites(db)) {
             commit(pending, new Mark(group, applied, roster));
         }
     }
@@ -258,10 +257,10 @@ public final class State implements AutoCloseable {
         }
     }
 
-    private synchronized void commit(WriteBatchWithIndex pending, Mark next) {
+    private synchronized void commit(PendingWrites pending, Mark next) {
         try {
-            pending.put(APPLIED_KEY, next.applied.toByteArray());
-            db.write(memory.unlogged(), pending);
+            pending.set(APPLIED_KEY, Optional.of(next.applied.toByteString()));
+            pending.commit(memory.unlogged());
             mark = next;
         } catch (RocksDBException e) {
             throw failedWrite(e);
