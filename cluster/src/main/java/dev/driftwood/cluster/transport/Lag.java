@@ -28,7 +28,8 @@ public final class Lag {
         here.add(nanos);
     }
 
-    void waitedAtPeer(long nanos) {
+    /** Also for a request that waited here, because the peer could not keep up with those before it. */
+    public void waitedAtPeer(long nanos) {
         atPeers.add(nanos);
     }
 

@@ -58,19 +58,29 @@ public final class ObjectMachine implements Machine {
         Command command = Rows.parse(encoded, Command.parser());
         ShardState before = Rows.state(table);
         ShardState.Builder state = before.toBuilder();
+        Applied.Builder applied = apply(command, table, state, context);
+        ShardState after = state.build();
+        if (!after.equals(before)) {
+            table.put(Keys.STATE, after.toByteString());
+        }
+        return applied.build().toByteString();
+    }
+
+    private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, Context context) {
         Applied.Builder applied = switch (command.getKindCase()) {
             case WRITE -> write(command.getWrite(), table, state, context.roster());
             case SETTLE -> settle(command.getSettle().getNumbered(), table);
             case TICK ->
                 Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
+            case SEVERAL -> {
+                Applied.Builder all = Applied.newBuilder();
+                command.getSeveral().getCommandsList().forEach(each -> all.addEach(apply(each, table, state, context)));
+                yield all;
+            }
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: upgrade");
         };
-        ShardState after = state.build();
-        if (!after.equals(before)) {
-            table.put(Keys.STATE, after.toByteString());
-        }
-        return applied.setClock(after.getClock()).build().toByteString();
+        return applied.setClock(state.getClock());
     }
 
     @Override

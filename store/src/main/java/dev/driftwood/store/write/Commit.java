@@ -128,7 +128,7 @@ final class Commit implements AutoCloseable {
         Deadline handover = patience.deadline().atMost(HANDOVER_PATIENCE);
         while (true) {
             try {
-                Applied applied = uploads.shards()
+                Applied applied = uploads.trips()
                         .propose(key, command, patience.deadline().atMost(SEND_PATIENCE));
                 tickets.observe(shard, applied.getClock());
                 return applied;

@@ -24,6 +24,7 @@ public final class Uploads {
     private static final int MAX_UPLOADS_WITH_STRAGGLERS = 64;
 
     private final Shards shards;
+    private final SharedTrips trips;
     private final Transport transport;
     private final Shelf shelf;
     private final Custody custody;
@@ -32,10 +33,15 @@ public final class Uploads {
 
     public Uploads(Shards shards, Transport transport, Shelf shelf, Custody custody, Budget memory) {
         this.shards = shards;
+        this.trips = new SharedTrips(shards::propose, transport.lag()::waitedAtPeer);
         this.transport = transport;
         this.shelf = shelf;
         this.custody = custody;
         this.memory = memory;
+    }
+
+    SharedTrips trips() {
+        return trips;
     }
 
     Shards shards() {

@@ -1,0 +1,98 @@
+package dev.driftwood.store.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Tick;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each command bears a number, which the log gives back as its clock. */
+@Timeout(60)
+class SharedTripsTest {
+    private static final KeyHash KEY = new KeyHash(7);
+
+    private final BlockingQueue<Command> proposed = new LinkedBlockingQueue<>();
+    private final Semaphore mayCommit = new Semaphore(0);
+    private final AtomicInteger backlogged = new AtomicInteger();
+    private final SharedTrips trips = new SharedTrips(
+            (_, command, _) -> {
+                proposed.add(command);
+                mayCommit.acquireUninterruptibly();
+                return apply(command);
+            },
+            _ -> backlogged.incrementAndGet());
+
+    private record Writer(Thread thread, Future<Applied> applied) {}
+
+    @Test
+    void thoseWhoArriveDuringACommitTravelTogetherAndEachGetsItsOwnResult() throws Exception {
+        List<Writer> writers = IntStream.range(0, SharedTrips.MAX_COMMANDS + 3)
+                .mapToObj(this::write)
+                .toList();
+        mayCommit.release(3);
+
+        for (int i = 0; i < writers.size(); i++) {
+            assertThat(writers.get(i).applied().get().getClock()).isEqualTo(i);
+        }
+        assertThat(proposed)
+                .map(command -> command.getSeveral().getCommandsCount())
+                .containsExactly(0, SharedTrips.MAX_COMMANDS, 2);
+        assertThat(backlogged).hasValue(SharedTrips.MAX_COMMANDS);
+    }
+
+    @Test
+    void aWriterThatGivesUpIsToldNotAppliedOnlyIfItsCommandIsNeverSent() throws Exception {
+        var _ = write(0);
+        Writer withdrawn = write(1);
+        Writer sent = write(2);
+
+        withdrawn.thread().interrupt();
+        assertThatThrownBy(withdrawn.applied()::get).hasCauseInstanceOf(NotApplied.class);
+        mayCommit.release();
+        proposed.take();
+        assertThat(proposed.take().getSeveral().getCommandsList()).containsExactly(numbered(2));
+        sent.thread().interrupt();
+        assertThatThrownBy(sent.applied()::get).hasCauseInstanceOf(OutcomeUnknown.class);
+        mayCommit.release();
+    }
+
+    /** Returns once the writer waits for its commit. */
+    private Writer write(int number) {
+        var applied =
+                new FutureTask<>(() -> trips.propose(KEY, numbered(number), Deadline.after(Duration.ofMinutes(1))));
+        Thread thread = Thread.ofPlatform().start(applied);
+        while (thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        return new Writer(thread, applied);
+    }
+
+    private static Command numbered(int number) {
+        return Command.newBuilder().setTick(Tick.newBuilder().setFrom(number)).build();
+    }
+
+    private static Applied apply(Command command) {
+        return Applied.newBuilder()
+                .setClock(command.getTick().getFrom())
+                .addAllEach(command.getSeveral().getCommandsList().stream()
+                        .map(SharedTripsTest::apply)
+                        .toList())
+                .build();
+    }
+}
