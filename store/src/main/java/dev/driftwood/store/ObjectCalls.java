@@ -48,8 +48,11 @@ public interface ObjectCalls {
      */
     void readAhead(ObjectName name, long version, long offset, long length);
 
-    /** Says that a reader left this node to be near these bytes. That counts towards a copy as a read does. */
+    /** Says that a reader left this node to be near these bytes. If many do, it copies the whole file. */
     void noteMissed(ObjectName name, long version, long offset, int length);
+
+    /** How much of such a copy has yet to arrive. Reads of that part wait their turn. Never blocks. */
+    long bytesOnTheWay(ObjectName name, long version);
 
     /** This node's allowance for cached copies. It copies a file by itself, once that is read here again. */
     long cacheBytes();

@@ -161,6 +161,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public long bytesOnTheWay(ObjectName name, long version) {
+        return readers.bytesOnTheWay(name, version);
+    }
+
+    @Override
     public long cacheBytes() {
         return cacheBytes;
     }

@@ -63,7 +63,9 @@ public final class Attempt {
                 luggage.getRequest(),
                 new History(luggage.getHistory()),
                 Journey.arrive(here, luggage, continuationBytes));
-        attempt.leading = luggage.hasLeading() ? luggage.getLeading().toBuilder() : null;
+        if (luggage.hasLeading()) {
+            attempt.lead(luggage.getLeading().toBuilder());
+        }
         attempt.reused = luggage.getReused();
         return attempt;
     }
@@ -81,10 +83,15 @@ public final class Attempt {
 
     /** Makes it gather a prefix for identical invocations. Call it before the function starts. */
     public void lead(ByteString work) {
-        leading = Prefix.newBuilder()
+        lead(Prefix.newBuilder()
                 .setWork(work)
                 .setTimeMillis(request.getTimeMillis())
-                .setSeed(request.getSeed());
+                .setSeed(request.getSeed()));
+    }
+
+    private void lead(Prefix.Builder prefix) {
+        leading = prefix;
+        journey.markAwaited();
     }
 
     /** Takes a prefix's history for its own. Call it in place of starting the function. */

@@ -196,8 +196,10 @@ public final class Quotes implements Market {
     }
 
     private Quote quote(Inquiry inquiry) {
-        return quote().setHasBytes(
-                        store.hasHere(ObjectName.parse(inquiry.getKey()), inquiry.getVersion(), inquiry.getOffset()))
+        ObjectName name = ObjectName.parse(inquiry.getKey());
+        boolean hasBytes = store.hasHere(name, inquiry.getVersion(), inquiry.getOffset());
+        return quote().setHasBytes(hasBytes)
+                .setBytesOnTheWay(hasBytes ? 0 : store.bytesOnTheWay(name, inquiry.getVersion()))
                 .build();
     }
 

@@ -29,6 +29,15 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
      */
     private static final long SHORT_LEGS_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Continuations go ahead of bulk, so any more would starve the very copy that will let them stay. */
+    private static final double LINK_SHARE_WHILE_COPYING = 0.1;
+
+    /**
+     * Every gateway sends a run of a viral request at the same moment, over links whose speed it may only be guessing. If
+     * they all pull, thousands wait for seconds, and the bytes are not read again.
+     */
+    private static final long AWAITED_PULL_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final int BYSTANDERS_ASKED = 2;
 
     @Override
@@ -49,8 +58,13 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
         boolean isDear = isLegNew ? prices.run(here) > bearable : prices.stall(here) > REGRET_NANOS;
         // Sizing a continuation takes a look at every page, so that waits until it might move.
         long heapBytes = isDear ? rest.estimatedBytes() : Long.MAX_VALUE;
+        boolean awaitsCopy = isDear
+                && here.quote().getBytesOnTheWay() > 0
+                && Prices.linkShare(here, demand.readsASecond(read.key()), heapBytes) > LINK_SHARE_WHILE_COPYING;
         // A heap that is larger than the data stays where it is.
-        Offer best = heapBytes < leg.readBytes() ? new Search(read, journey, prices, heapBytes, here).cheapest() : here;
+        Offer best = heapBytes < leg.readBytes() && !awaitsCopy
+                ? new Search(read, journey, prices, heapBytes, here).cheapest()
+                : here;
         if (isLegNew) {
             demand.placed(journey.code(), read.key(), leg, prices.queueing(best));
         }
@@ -106,7 +120,8 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
             double getThere = offer.from().equals(here.from())
                     ? 0
                     : prices.ship(heapBytes, market.nanosPerByteTo(offer.from().node()));
-            return getThere + prices.run(offer, holdersWait());
+            double risk = journey.isAwaited() && !offer.quote().getHasBytes() ? AWAITED_PULL_NANOS : 0;
+            return getThere + risk + prices.run(offer, holdersWait());
         }
 
         private double holdersWait() {

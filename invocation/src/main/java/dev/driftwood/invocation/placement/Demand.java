@@ -18,9 +18,6 @@ public final class Demand {
     /** About three reads a second through this one node. */
     private static final double HOT_READS = 8;
 
-    /** Heat is trusted to go on for about 20 s at most, which is this many times what the faded count covers. */
-    private static final double MOST_LIVES_AHEAD = 7;
-
     private static final int MAX_TRACKED = 4096;
 
     private final LongSupplier nanoTime;
@@ -33,7 +30,7 @@ public final class Demand {
         final String name;
         double cpuNanos;
         double legs;
-        long legsEver;
+
         long queuedUntil;
 
         Flow(String name, long now) {
@@ -68,16 +65,18 @@ public final class Demand {
                 : functions.computeIfAbsent(code, _ -> new Flow(code, now));
         flow.cpuNanos += (double) leg.cpuNanos();
         flow.legs++;
-        flow.legsEver++;
+
         // A short leg jumps the queue, so it says nothing about the queue that the flow's long legs have met.
         flow.queuedUntil = leg.isShort() ? Math.max(flow.queuedUntil, now + queueingNanos) : now + queueingNanos;
     }
 
-    /** How many runs a copy of the object would be expected to serve here: as many as have asked since it became hot. */
+    /** How many runs a copy of the object would be expected to serve here: as many as have just asked, if it is hot. */
     synchronized double sharersOf(String key) {
-        Flow hot = hotObjects.get(key);
-        double recent = Math.max(1, reads.getOrDefault(key, 0.0));
-        return hot == null ? 1 : Math.clamp((double) hot.legsEver, recent, MOST_LIVES_AHEAD * recent);
+        return hotObjects.containsKey(key) ? Math.max(1, reads.getOrDefault(key, 0.0)) : 1;
+    }
+
+    synchronized double readsASecond(String key) {
+        return reads.getOrDefault(key, 0.0) * Math.log(2) / (HALF_LIFE_NANOS / 1e9);
     }
 
     /** Of an invocation that has not run yet. It is taken to be for a hot object if its arguments name one. */
@@ -111,9 +110,9 @@ public final class Demand {
 
     /** Reads a second through this node, for each object that is hot. */
     public synchronized Map<String, Double> hotObjects() {
-        double lifeSeconds = HALF_LIFE_NANOS / Math.log(2) / 1e9;
+
         Map<String, Double> rates = new HashMap<>();
-        hotObjects.keySet().forEach(key -> rates.put(key, reads.getOrDefault(key, 0.0) / lifeSeconds));
+        hotObjects.keySet().forEach(key -> rates.put(key, readsASecond(key)));
         return rates;
     }
 

@@ -45,6 +45,7 @@ public final class Journey {
     private long cpuNanos;
     private Leg leg;
     private boolean hasMovedOnThisLeg;
+    private boolean isAwaited;
 
     /** The size of the continuation that has just arrived, until it has resumed. Otherwise 0. */
     private int arrivedBytes;
@@ -128,6 +129,15 @@ public final class Journey {
     /** A function moves at most once on a leg, so it never bounces without progress. Nor is any node asked twice. */
     public boolean mayGoTo(NodeId other) {
         return mayMove() && !refusers.contains(other);
+    }
+
+    /** Says that other invocations wait to share what it computes. */
+    public void markAwaited() {
+        isAwaited = true;
+    }
+
+    boolean isAwaited() {
+        return isAwaited;
     }
 
     boolean mayMove() {

@@ -79,6 +79,9 @@ record Prices(Forecast leg, long objectBytes, double sharers) {
     }
 
     private double pull(Offer offer, double holdersWaitNanos) {
+        if (offer.quote().getBytesOnTheWay() > 0) {
+            return waitForLink(offer);
+        }
         double cpuAtEachEnd = CPU_NANOS_PER_BYTE * (double) leg.readBytes();
         double queues = PULLERS_QUEUE_WEIGHT * waitForCore(offer) + holdersWaitNanos;
         double alone = MESSAGE_NANOS
@@ -97,8 +100,14 @@ record Prices(Forecast leg, long objectBytes, double sharers) {
         return (double) leg.readBytes() * path(offer).getNanosPerByte();
     }
 
+    /** What shipping so many continuations a second would take of this node's path to the holders, from 0 to 1. */
+    static double linkShare(Offer here, double perSecond, long continuationBytes) {
+        return perSecond * (double) continuationBytes * path(here).getNanosPerByte() / 1e9;
+    }
+
     private static double waitForLink(Offer offer) {
-        return 1000.0 * (double) path(offer).getBacklogMicros();
+        double copying = (double) offer.quote().getBytesOnTheWay() * path(offer).getNanosPerByte();
+        return Math.max(copying, 1000.0 * (double) path(offer).getBacklogMicros());
     }
 
     private static Quote.Path path(Offer offer) {

@@ -159,6 +159,11 @@ final class SimulatedStore implements ObjectCalls {
     public void noteMissed(ObjectName name, long version, long offset, int length) {}
 
     @Override
+    public long bytesOnTheWay(ObjectName name, long version) {
+        return 0;
+    }
+
+    @Override
     public long cacheBytes() {
         return 0;
     }

@@ -75,10 +75,21 @@ public final class Copies {
         return of(file);
     }
 
-    /** Counts a read that went to the file instead, so that the first to be done here after all can start a copy. */
+    /** Counts a read that went to the file instead. Only a viral file gets a copy for that. */
     void noteMissed(StoredFile file, long offset, int length) {
         long now = nanoTime.getAsLong();
-        heatOf(file, now).add(offset, length, file.getSize(), now);
+        Heat heat = heatOf(file, now);
+        heat.add(offset, length, file.getSize(), now);
+        if (heat.isViral() && file.getSize() <= allowanceBytes) {
+            admit(file, heat, now);
+        }
+    }
+
+    /** The file's copy, if it has one and there is reason to fill all of it. */
+    Optional<Copy> ofViral(StoredFile file) {
+        return Optional.ofNullable(kept.get(file))
+                .filter(known -> known.heat().isViral())
+                .map(Kept::copy);
     }
 
     private Heat heatOf(StoredFile file, long now) {

@@ -1,6 +1,7 @@
 package dev.driftwood.store.copy;
 
 import dev.driftwood.store.file.SparseFile;
+import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.wire.Upstream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,8 @@ final class Copy {
     private final SparseFile bytes;
     private final BitSet chunks = new BitSet();
     private final ReentrantLock joining = new ReentrantLock();
+    private boolean hasBeenFilled;
+    private boolean isFilling;
     private volatile @Nullable Upstream upstream;
 
     Copy(SparseFile bytes) {
@@ -22,6 +25,23 @@ final class Copy {
 
     synchronized boolean has(Chunk chunk) {
         return chunks.get(chunk.index());
+    }
+
+    /** True only once, so that a disk which keeps nothing cannot have the file fetched over and over. */
+    synchronized boolean beginFilling() {
+        boolean isFirst = !hasBeenFilled;
+        hasBeenFilled = true;
+        isFilling |= isFirst;
+        return isFirst;
+    }
+
+    synchronized void endFilling() {
+        isFilling = false;
+    }
+
+    /** How much of a file of this size has yet to arrive, if it is being filled. Otherwise 0. */
+    synchronized long bytesOnTheWay(long size) {
+        return isFilling ? Math.max(0, size - (long) chunks.cardinality() * FileService.CHUNK_BYTES) : 0;
     }
 
     /** @return false if the bytes are not here. A chunk that has gone bad is forgotten, and so fetched again */

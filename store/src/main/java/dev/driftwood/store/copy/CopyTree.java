@@ -38,9 +38,8 @@ final class CopyTree {
         }
         places.put(parent.node(), new Place(parent.node(), parent.depth(), parent.children() + 1));
         places.put(newcomer, new Place(newcomer, parent.depth() + 1, 0));
-        return Upstream.newBuilder()
-                .setNode(parent.depth() == 0 ? "" : parent.node().toString())
-                .setDepth(parent.depth() + 1)
-                .build();
+        Upstream.Builder upstream = Upstream.newBuilder().setDepth(parent.depth() + 1);
+        String node = parent.node().toString();
+        return (parent.depth() == 0 ? upstream.setHolder(node) : upstream.setNode(node)).build();
     }
 }

@@ -19,8 +19,14 @@ final class Heat {
     /** So many readings within a second or so may be chance. */
     private static final double LEAST_SURGE = 3;
 
+    /** About twenty reads a second, which together want the whole file every few seconds. */
+    private static final double VIRAL_READS = 32;
+
+    private static final double VIRAL_READINGS = 0.25;
+
     private double remembered;
     private double recent;
+    private double recentReads;
     private long readAt;
     private long lastEnd;
 
@@ -34,6 +40,7 @@ final class Heat {
         double share = (double) length / (double) size;
         remembered = Math.min(MOST_REMEMBERED, faded(remembered, HALF_LIFE_NANOS, now) + share);
         recent = faded(recent, SURGE_HALF_LIFE_NANOS, now) + share;
+        recentReads = faded(recentReads, SURGE_HALF_LIFE_NANOS, now) + 1;
         readAt = now;
         lastEnd = offset + length;
         return wentBack;
@@ -42,6 +49,11 @@ final class Heat {
     synchronized double readings(long now) {
         double surge = Math.max(0, faded(recent, SURGE_HALF_LIFE_NANOS, now) - LEAST_SURGE);
         return faded(remembered, HALF_LIFE_NANOS, now) + SURGE_WEIGHT * surge;
+    }
+
+    /** As of its last read. */
+    synchronized boolean isViral() {
+        return recentReads >= VIRAL_READS && recent >= VIRAL_READINGS;
     }
 
     synchronized Duration idle(long now) {

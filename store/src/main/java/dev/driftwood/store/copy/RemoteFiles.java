@@ -18,9 +18,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  * under way, or else from a new one; so however many readers want it at once, it crosses the network once.
  *
  * <p>A chunk that was fetched ahead waits in memory only until a reader has passed it, or for two seconds if none
- * does. Thread-safe.
+ * does.
+ *
+ * <p>A viral file is copied whole, a few chunks at a time and in order. Fetching each as it is first asked for would start
+ * them all at once, so that none came in time, and would leave the nodes downstream nothing to fetch. Thread-safe.
  */
 public final class RemoteFiles implements FileService.CachedCopies, AutoCloseable {
     /** A fetch may outlast the reader that began it, since others may have joined. */
@@ -36,6 +43,8 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
 
     private static final Duration UNCLAIMED_LIFE = Duration.ofSeconds(2);
     private static final Duration TIDY_INTERVAL = Duration.ofSeconds(1);
+
+    private static final int FILLERS = 3;
 
     private final Puller puller;
     private final Copies copies;
@@ -81,6 +90,44 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
 
     public void noteMissed(StoredFile file, long offset, int length) {
         copies.noteMissed(file, offset, length);
+        fillIfViral(file);
+    }
+
+    public long bytesOnTheWay(StoredFile file) {
+        return copies.of(file).map(copy -> copy.bytesOnTheWay(file.getSize())).orElse(0L);
+    }
+
+    private void fillIfViral(StoredFile file) {
+        copies.ofViral(file).filter(Copy::beginFilling).ifPresent(copy -> fill(copy, file));
+    }
+
+    /** Every missing chunk counts as under way from now on, so readers wait for its turn. */
+    private void fill(Copy copy, StoredFile file) {
+        Optional<Budget.Lease> lease = readAhead.tryTake((long) FILLERS * FileService.CHUNK_BYTES);
+        if (lease.isEmpty()) {
+            copy.endFilling();
+            return;
+        }
+        var turns = new ConcurrentLinkedQueue<Runnable>();
+        for (long at = 0; at < file.getSize(); at += FileService.CHUNK_BYTES) {
+            Chunk chunk = Chunk.at(file, at);
+            var fetch = new Fetch(Optional.empty());
+            if (!copy.has(chunk) && fetches.putIfAbsent(chunk, fetch) == null) {
+                turns.add(() -> run(chunk, fetch));
+            }
+        }
+        Thread.ofVirtual().name("fill").start(() -> {
+            try (var _ = lease.get();
+                    var fillers = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int i = 0; i < FILLERS; i++) {
+                    fillers.execute(() -> Stream.generate(turns::poll)
+                            .takeWhile(Objects::nonNull)
+                            .forEach(Runnable::run));
+                }
+            } finally {
+                copy.endFilling();
+            }
+        });
     }
 
     /** Begins to fetch every chunk that the range touches, as far as the budget goes. Never blocks. */
@@ -103,6 +150,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
             fromCopy.increment(length);
             return true;
         }
+        fillIfViral(file);
         boolean done = (copy.isEmpty() && !fetches.containsKey(chunk))
                 ? puller.pull(file, offset, length, deadline).map(into::put).isPresent()
                 : readShared(chunk, offset, into, deadline);
@@ -184,9 +232,15 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
 
     private Optional<ByteBuffer> obtain(Chunk chunk) {
         Deadline deadline = Deadline.after(FETCH_PATIENCE);
-        return copies.of(chunk.file())
-                .flatMap(copy -> justCopied(copy, chunk).or(() -> fromUpstream(copy, chunk, deadline)))
-                .or(() -> puller.pull(chunk.file(), chunk.start(), chunk.length(), deadline));
+        Optional<Copy> kept = copies.of(chunk.file());
+        return kept.flatMap(copy -> justCopied(copy, chunk).or(() -> fromUpstream(copy, chunk, deadline)))
+                .or(() -> {
+                    Optional<NodeId> advised = kept.map(
+                                    copy -> upstreamOf(copy, chunk).getHolder())
+                            .filter(holder -> !holder.isEmpty())
+                            .map(NodeId::parse);
+                    return puller.pull(chunk.file(), chunk.start(), chunk.length(), advised, deadline);
+                });
     }
 
     /** An earlier fetch may have ended between a reader's look at the copy and its look at the fetches. */

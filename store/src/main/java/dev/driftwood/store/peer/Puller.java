@@ -82,9 +82,15 @@ public final class Puller {
 
     /** Asks each holder in turn, and those with slow disks once more at the end. Empty if none gave the bytes. */
     public Optional<ByteBuffer> pull(StoredFile file, long offset, int length, Deadline deadline) {
+        return pull(file, offset, length, Optional.empty(), deadline);
+    }
+
+    /** @param advised comes first among the holders that seem to be well and are equally near */
+    public Optional<ByteBuffer> pull(
+            StoredFile file, long offset, int length, Optional<NodeId> advised, Deadline deadline) {
         PullRange.Builder range = range(file, offset, length);
         List<NodeId> slowDisks = new ArrayList<>();
-        for (Source source : sources(file)) {
+        for (Source source : sources(file, advised)) {
             Answer answer = askHolder(source.node(), range.build(), deadline);
             if (answer.bytes().isPresent()) {
                 return answer.bytes();
@@ -134,7 +140,7 @@ public final class Puller {
     }
 
     /** Equals are ordered by the file's nonce: one file stays in one page cache, and many files spread over all. */
-    private List<Source> sources(StoredFile file) {
+    private List<Source> sources(StoredFile file, Optional<NodeId> advised) {
         ClusterMap map = maps.current();
         ShardId shard = map.shardFor(new KeyHash(file.getTicket().getKeyHash()));
         Optional<String> rack = map.member(transport.self()).map(Member::rack);
@@ -146,7 +152,9 @@ public final class Puller {
                         liveness.isSuspect(node) || !voters.contains(node),
                         !map.member(node).map(Member::rack).equals(rack)
                                 || delayOf(node).compareTo(LEAST_PATIENCE) >= 0,
-                        delayOf(node).dividedBy(DELAY_STEP),
+                        advised.equals(Optional.of(node)) && delayOf(node).compareTo(LEAST_PATIENCE) < 0
+                                ? -1
+                                : delayOf(node).dividedBy(DELAY_STEP),
                         node.disk() ^ file.getTicket().getNonce()))
                 .sorted(Source.BEST_FIRST)
                 .toList();

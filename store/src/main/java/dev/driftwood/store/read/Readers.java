@@ -85,6 +85,12 @@ public record Readers(
         }
     }
 
+    public long bytesOnTheWay(ObjectName name, long version) {
+        return remoteFilesOf(name, version).stream()
+                .mapToLong(extent -> remote.bytesOnTheWay(extent.getFile()))
+                .sum();
+    }
+
     private List<Extent> remoteFilesOf(ObjectName name, long version) {
         return versions.remembered(new Versions.Pin(name, version))
                 .filter(_ -> !shards.isHere(name.hash()))

@@ -53,16 +53,24 @@ class CopiesTest {
     }
 
     @Test
-    void aFileThatGoesViralDisplacesThoseThatWereViralAMomentAgoAtItsFirstRead() {
+    void aFileThatGoesViralDisplacesThoseThatWereViralAMomentAgoBeforeItIsEverReadHere() {
         read(1, 10_000);
         read(2, 10_000);
         now += Duration.ofSeconds(15).toNanos();
         for (int i = 0; i < 60; i++) {
             copies.noteMissed(file(3), 0, SIZE / 10);
         }
-        assertThat(copies.of(file(3))).isEmpty();
 
-        assertThat(copies.noteRead(file(3), 0, SIZE / 10)).isPresent();
+        assertThat(copies.ofViral(file(3))).isPresent();
+    }
+
+    @Test
+    void aFewReadersThatWentToTheFileMakeNoCopy() {
+        for (int i = 0; i < 10; i++) {
+            copies.noteMissed(file(1), 0, SIZE);
+        }
+
+        assertThat(copies.reservedBytes()).isZero();
     }
 
     @Test

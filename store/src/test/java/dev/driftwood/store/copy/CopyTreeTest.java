@@ -38,6 +38,11 @@ class CopyTreeTest {
     }
 
     @Test
+    void racksWithoutAHolderDrawOnDifferentHolders() {
+        assertThat(List.of(join(3), join(4), join(5))).map(Upstream::getHolder).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aNodeThatJoinsAgainIsNotPutUnderItsOwnChild() {
         join(5);
         assertThat(join(5 + RACKS).getNode()).isEqualTo(node(5).toString());
