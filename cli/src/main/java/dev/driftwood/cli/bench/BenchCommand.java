@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             OverloadBenchCommand.class,
             StoreCommand.class,
             ScaleBenchCommand.class,
+            ShareBenchCommand.class,
             PlotCommand.class
         })
 public final class BenchCommand {}

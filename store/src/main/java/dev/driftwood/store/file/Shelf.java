@@ -222,7 +222,7 @@ public final class Shelf {
         return root.resolve(FOLDER_PREFIX + HexFormat.of().toHexDigits((byte) (ticket.getKeyHash() >> 56)));
     }
 
-    private Path pathOf(Ticket ticket) {
+    public Path pathOf(Ticket ticket) {
         return folderOf(ticket).resolve(nameOf(ticket));
     }
 

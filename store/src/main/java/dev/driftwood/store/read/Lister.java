@@ -18,9 +18,9 @@ import java.util.TreeMap;
 import java.util.stream.Gatherers;
 
 /**
- * Builds one page of a listing. Keys hash to shards, so it asks every shard, but each only for a little more than its
- * fair share of the page, and asks again only those that may have more to put on it. It holds one page and a few
- * replies at a time, however many shards there are.
+ * Builds one page of a listing. Keys hash to shards, so it asks every shard, but only for a little more than its fair
+ * share of the page. Those that may have more to put on it are asked once more, for all that can still fit. So a page costs
+ * at most two queries a shard, and the memory of one page and a few replies, however many shards there are.
  */
 public final class Lister {
     private static final int SHARDS_AT_ONCE = 32;
@@ -58,10 +58,10 @@ public final class Lister {
         ByteString start = ByteString.copyFromUtf8(bucketPrefix + request.after());
         List<Cursor> open =
                 shards.stream().map(shard -> new Cursor(shard, start)).toList();
-        int share = 2 * request.limit() / shards.size() + SPARE_ENTRIES;
-        for (; !open.isEmpty(); share *= 2) {
-            share = Math.min(share, request.limit() + 1);
-            open = ask(open, share, deadline).stream()
+        int whole = request.limit() + 1;
+        // There is a third round only for a shard that this node's map does not know of.
+        for (int share = 2 * request.limit() / shards.size() + SPARE_ENTRIES; !open.isEmpty(); share = whole) {
+            open = ask(open, Math.min(share, whole), deadline).stream()
                     .filter(this::mayAddToPage)
                     .toList();
         }
@@ -71,12 +71,14 @@ public final class Lister {
     /** Returns where each shard that has more left off. */
     private List<Cursor> ask(List<Cursor> cursors, int limit, Deadline deadline) {
         List<Cursor> unfinished = new ArrayList<>();
+        ByteString before = page.size() > request.limit() ? page.lastKey() : ByteString.EMPTY;
         cursors.stream()
                 .gather(Gatherers.mapConcurrent(
                         SHARDS_AT_ONCE,
                         cursor -> new Reply(
                                 cursor,
-                                source.scan(new KeyHash(cursor.range().first()), scan(cursor, limit), deadline))))
+                                source.scan(
+                                        new KeyHash(cursor.range().first()), scan(cursor, before, limit), deadline))))
                 .forEachOrdered(reply -> {
                     List<Scanned.Entry> entries = reply.scanned().getEntriesList();
                     entries.forEach(this::offer);
@@ -97,11 +99,12 @@ public final class Lister {
         return unfinished;
     }
 
-    private Scan scan(Cursor cursor, int limit) {
+    private Scan scan(Cursor cursor, ByteString before, int limit) {
         return Scan.newBuilder()
                 .setPrefix(bucketPrefix + request.prefix())
                 .setDelimiter(request.delimiter())
                 .setAfterBytes(cursor.after())
+                .setBefore(before)
                 .setLimit(limit)
                 .build();
     }

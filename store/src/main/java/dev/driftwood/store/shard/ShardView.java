@@ -14,6 +14,7 @@ import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +88,9 @@ public final class ShardView {
         ByteString prefix = request.getPrefixBytes();
         ByteString after = request.getAfterBytes();
         ByteString end = Keys.head(prefix).concat(Keys.AFTER_TEXT);
+        if (!request.getBefore().isEmpty()) {
+            end = Collections.min(List.of(end, Keys.head(request.getBefore())), ORDER);
+        }
         ByteString from = Keys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(Keys.LOWEST));
         Scanned.Builder page = Scanned.newBuilder().setLastHash(range.last());
         while (ORDER.compare(from, end) < 0) {

@@ -89,6 +89,17 @@ class ListerTest {
         assertThat(entriesSent).hasValueLessThan(3000);
     }
 
+    @Example
+    void andAtMostTwoEvenIfEveryShardHasEveryFolder() {
+        splitInto(16);
+        IntStream.range(0, 20_000).forEach(i -> put("folder" + i % 300 + "/" + i));
+
+        Listing page = list(ranges(), new Listing.Request("box", "", "/", "", 200));
+
+        assertThat(page.commonPrefixes()).hasSize(200);
+        assertThat(scans).hasValueLessThanOrEqualTo(2 * 16);
+    }
+
     @Provide
     Arbitrary<Set<String>> keys() {
         return text(1, 4).set().ofMaxSize(120);

@@ -71,8 +71,11 @@ public record Expansion(int storage, int step, int objects, int kills, long seed
             List<LabNode> newcomers = Stream.generate(() -> stage.cluster.addNode(Role.STORAGE))
                     .limit(Math.min(step, storage - holders(stage).size()))
                     .toList();
-            newcomers.forEach(stage::enlist);
-            stage.impair("join", newcomers, () -> newcomers.forEach(stage::start));
+            // Joining impairs nobody, so every promise is due meanwhile. Clients hear of a node once it is ready.
+newcomers.forEach(stage::start);
+newcomers.forEach(stage::awaitReady);
+newcomers.forEach(stage::enlist);
+stage.note(newcomers + " have joined");
             for (int kill = kills * wave / waves; kill < kills * (wave + 1) / waves; kill++) {
                 LabNode victim =
                         holders(stage).get(random.nextInt(holders(stage).size()));
