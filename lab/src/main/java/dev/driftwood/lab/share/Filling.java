@@ -51,7 +51,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Gives a stopped node, which has run no function yet, its {@link Holdings}, as a day of traffic would have left them. */
+/** Gives a stopped node, which has taken no request yet, its {@link Holdings}, as a day of traffic would have left them. */
 final class Filling implements AutoCloseable {
     /** As a home keeps them. The records of the first expire when the next one begins. */
     static final int PERIODS = 24 * 6 + 2;

@@ -60,7 +60,8 @@ record Holder(LabNode node, Holdings holdings) {
                                 "output",
                                 Holdings.BUCKET + "/sums/" + id));
         require(
-                !reply.ended()
+                reply.status() == 429
+                        || reply.status() == 503
                         || (reply.succeeded()
                                 && reply.result().strip().equals(HexFormat.of().toHexDigits((int) crc.getValue()))),
                 id,

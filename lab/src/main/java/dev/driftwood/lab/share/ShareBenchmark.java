@@ -95,10 +95,11 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
         if (!Files.exists(folder.resolve("filled"))) {
             progress.accept(
                     "filling a node with %,d objects and %,d records".formatted(what.objects(), what.records()));
+            cluster.start().killAll();
+            Filling.fill(cluster.nodes().getFirst(), what);
             cluster.start().deployShippedFunctions("sample");
             Retrying.untilOk(PATIENCE, () -> cluster.client().createBucket(Holdings.BUCKET));
             cluster.killAll();
-            Filling.fill(cluster.nodes().getFirst(), what);
             Folders.write(folder.resolve("filled"), new byte[0]);
         }
         return cluster;

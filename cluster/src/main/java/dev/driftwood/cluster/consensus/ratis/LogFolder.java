@@ -13,6 +13,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
+import org.apache.ratis.util.SizeInBytes;
 
 /**
  * Ratis's files for one group. Change them only while no server has them open.
@@ -32,6 +35,15 @@ public record LogFolder(GroupId group, Path root) {
         if (Files.isDirectory(current())) {
             SealedFile.syncFolder(current());
         }
+    }
+
+    /** Makes the files of a log that has no entry and no vote yet, unless they are here. */
+    public void format() throws IOException {
+        try (var storage = StorageImplUtils.newRaftStorage(
+                home().toFile(), SizeInBytes.ZERO, RaftStorage.StartupOption.RECOVER, null)) {
+            storage.initialize();
+        }
+        syncParents();
     }
 
     /** @param configuration the one that the state has applied, which is where a shortened log carries on from */

@@ -31,32 +31,20 @@ record Birth(Host host, Replicas replicas, LocalReplica parent, Split split) {
     private static final Duration POLL = Duration.ofMillis(10);
 
     void run() throws IOException, NotApplied {
-        if (!split.founders().names(host.self()) || replicas.hasLeft(split.child())) {
+        if (!split.founders().names(host.self())) {
             return;
         }
         if (parent.isLeader() && replicas.get(split.child()).isEmpty()) {
             // An entry tells followers that the one before it is committed, sooner than a heartbeat would.
             propose(Lineage.NO_STEP);
         }
-        seed();
+        replicas.seed(split.child(), parent);
         if (parent.isLeader()) {
             hastenElection();
             if (await(this::childHasCommitted)) {
                 propose(Lineage.end(split.child()));
                 log.info("Split {} off {}", split.child(), parent.group());
             }
-        }
-    }
-
-    private void seed() throws IOException, NotApplied {
-        replicas.create(split.child());
-        Optional<LocalReplica> empty =
-                child().filter(replica -> replica.applied().getIndex() < 0);
-        if (empty.isPresent()) {
-            empty.get()
-                    .snapshots()
-                    .seedFrom(parent.state(), split.child())
-                    .ifPresent(seed -> replicas.install(empty.get(), seed));
         }
     }
 

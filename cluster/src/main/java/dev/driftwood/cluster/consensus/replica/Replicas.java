@@ -18,6 +18,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,12 +90,30 @@ public final class Replicas implements AutoCloseable {
     }
 
     synchronized void create(GroupId group) throws IOException {
-        if (!closed
-                && !running.containsKey(group)
-                && host.witnesses().isVouchedFor()
-                && !host.reserve().isFull()) {
+        if (mayCreate(group)) {
             log.info("Starting a replica of {}", group);
             open(folder(group));
+        }
+    }
+
+    /** Starts a child's replica from the frozen parent, unless this member has, or has had, some of the child's state. */
+    synchronized void seed(ShardId child, LocalReplica parent) throws IOException, NotApplied {
+        ReplicaFolder folder = folder(child);
+        if (folder.past().isPresent()) {
+            return;
+        }
+        LocalReplica early = running.get(child);
+        if (early != null && early.applied().getIndex() < 0) {
+            // The child's leader has called for it already.
+            early.snapshots().seedFrom(parent.state(), child).ifPresent(seed -> install(early, seed));
+        } else if (mayCreate(child)) {
+            folder.prepare();
+            folder.log().format();
+            if (parent.state().seed(child, folder.incoming(), host.machines()).isPresent()) {
+                folder.adoptIncoming();
+            }
+            log.info("Starting a replica of {} from {}", child, parent.group());
+            onApplied.accept(open(folder));
         }
     }
 
@@ -122,11 +141,6 @@ public final class Replicas implements AutoCloseable {
                 .flatMap(replica -> replica.splits().stream())
                 .filter(split -> split.founders().names(host.self())
                         && map.group(split.child()).isEmpty());
-    }
-
-    /** Whether this member once deleted a replica of the group. */
-    boolean hasLeft(GroupId group) throws IOException {
-        return folder(group).past().isPresent();
     }
 
     /** Closes a replica and opens it again. Its log is read afresh, and may turn out to have rotted. */
@@ -215,6 +229,13 @@ public final class Replicas implements AutoCloseable {
                 throw Fatal.stop("interrupted while closing replicas", e);
             }
         }
+    }
+
+    private boolean mayCreate(GroupId group) {
+        return !closed
+                && !running.containsKey(group)
+                && host.witnesses().isVouchedFor()
+                && !host.reserve().isFull();
     }
 
     private boolean isCurrent(LocalReplica replica) {

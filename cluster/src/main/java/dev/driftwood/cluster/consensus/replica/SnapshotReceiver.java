@@ -54,7 +54,7 @@ final class SnapshotReceiver implements AutoCloseable {
 
     /** Takes the state from the frozen parent on this node instead. Returns its entry, if it is now whole and synced. */
     synchronized Optional<LogPosition> seedFrom(State parent, ShardId child) throws IOException, NotApplied {
-        if (closed || complete) {
+        if (closed || complete || host.reserve().isFull()) {
             return Optional.empty();
         }
         discard();

@@ -72,10 +72,10 @@ public record Expansion(int storage, int step, int objects, int kills, long seed
                     .limit(Math.min(step, storage - holders(stage).size()))
                     .toList();
             // Joining impairs nobody, so every promise is due meanwhile. Clients hear of a node once it is ready.
-newcomers.forEach(stage::start);
-newcomers.forEach(stage::awaitReady);
-newcomers.forEach(stage::enlist);
-stage.note(newcomers + " have joined");
+            newcomers.forEach(stage::start);
+            newcomers.forEach(stage::awaitReady);
+            newcomers.forEach(stage::enlist);
+            stage.note(newcomers + " have joined");
             for (int kill = kills * wave / waves; kill < kills * (wave + 1) / waves; kill++) {
                 LabNode victim =
                         holders(stage).get(random.nextInt(holders(stage).size()));
