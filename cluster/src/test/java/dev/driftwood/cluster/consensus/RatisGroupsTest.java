@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
@@ -104,6 +105,23 @@ class RatisGroupsTest {
             // No read is made, so only a heartbeat can tell the follower that this is committed.
             leader.append("after a rest");
             cluster.runUntil(() -> follower.localItems().contains("after a rest"));
+        }
+    }
+
+    @Test
+    void aQuietGroupKeepsItsLeaderAndStillReplacesOneThatFallsSilent() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            leader.append("saved");
+            long term = leader.replica().orElseThrow().term();
+            await().during(Duration.ofSeconds(7)).atMost(TestCluster.PATIENCE).until(leader::leads);
+            assertThat(leader.replica().orElseThrow().term()).isEqualTo(term);
+
+            // Its port stays open, so only the followers' timers can tell.
+            leader.groups().close();
+
+            cluster.runUntil(() -> cluster.node(1).leads() || cluster.node(2).leads());
         }
     }
 
