@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.peer.FileService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,19 @@ class RepairTest extends StoreScenario {
         eventually().until(outsider.groups()::mayBePromoted);
         voters.forEach(Node::kill);
         assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aFileThatNoVoterHasDoesNotKeepTheShardAtOneCopy() throws IOException {
+        putOnAllThree(CONTENT);
+        Files.delete(a.files().getFirst().toPath());
+        b.kill();
+        c.kill();
+
+        rig.setRoster(ids(a), outsider.id());
+        outsider.store().start();
+
+        eventually().until(outsider.groups()::mayBePromoted);
     }
 
     @Test

@@ -88,6 +88,11 @@ public final class Shelf {
         return pathOf(file.getTicket()).toFile().length() == FileFormat.lengthOnDisk(file.getSize());
     }
 
+    /** Whether nothing of the file is here, for certain. */
+    public boolean isAbsent(StoredFile file) {
+        return Files.notExists(pathOf(file.getTicket()));
+    }
+
     public Draft draft() throws IOException {
         return new Draft(unusedPath(), space);
     }

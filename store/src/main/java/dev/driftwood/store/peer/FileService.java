@@ -22,6 +22,7 @@ import dev.driftwood.store.wire.FileReply.Status;
 import dev.driftwood.store.wire.PullRange;
 import dev.driftwood.store.wire.PushChunk;
 import dev.driftwood.store.wire.SealFile;
+import dev.driftwood.store.wire.StoredFile;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -41,6 +42,8 @@ public final class FileService {
             Rpc.of("file.push", Lane.BULK, PushChunk.parser(), FileReply.parser());
     public static final Rpc<SealFile, FileReply> SEAL =
             Rpc.of("file.seal", Lane.BULK, SealFile.parser(), FileReply.parser());
+    static final Rpc<StoredFile, FileReply> SEEK =
+            Rpc.of("file.seek", Lane.BULK, StoredFile.parser(), FileReply.parser());
     static final Rpc<PullRange, FileReply> PULL =
             Rpc.of("file.pull", Lane.BULK, PullRange.parser(), FileReply.parser());
 
@@ -72,6 +75,7 @@ public final class FileService {
     public void serveOn(Transport transport) {
         transport.serveParcels(PUSH, (chunk, _) -> Parcel.of(reply(push(chunk))));
         transport.serve(SEAL, (request, _) -> reply(seal(request)));
+        transport.serve(SEEK, (file, _) -> reply(shelf.isAbsent(file) ? Status.ABSENT : Status.DONE));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
     }
 

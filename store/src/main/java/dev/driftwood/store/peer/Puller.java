@@ -25,6 +25,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +104,23 @@ public final class Puller {
         return slowDisks.stream()
                 .flatMap(holder -> askHolder(holder, range.setInsist(true).build(), deadline).bytes().stream())
                 .findFirst();
+    }
+
+    /** Whether each of the nodes answers that it has nothing of the file. */
+    public boolean isAbsentFrom(Collection<NodeId> nodes, StoredFile file) {
+        try {
+            for (NodeId node : nodes) {
+                if (transport
+                                .call(node, FileService.SEEK, file, Deadline.after(LEAST_PATIENCE))
+                                .getStatus()
+                        != Status.ABSENT) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (CallFailed _) {
+            return false;
+        }
     }
 
     /** Asks a node that has a cached copy. */

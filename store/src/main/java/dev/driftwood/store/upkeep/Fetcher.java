@@ -1,6 +1,7 @@
 package dev.driftwood.store.upkeep;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.store.file.BlockSums;
 import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.Draft;
@@ -14,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * Rebuilds one file on this node. Each chunk comes from the local copy if it is sound there, so a flipped bit costs one
@@ -36,8 +38,23 @@ final class Fetcher {
         this.bytes = Count.REPAIRED_BYTES.in(meters);
     }
 
-    /** @throws IOException if the file is still missing or damaged */
-    void fetch(StoredFile file) throws IOException, InterruptedException {
+    /**
+     * @return false if the file is lost: none of the {@code voters} has anything of it, though a majority once had
+     * @throws IOException if it is still missing or damaged, but may yet be had
+     */
+    boolean fetch(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
+        try {
+            rebuild(file);
+            return true;
+        } catch (IOException failure) {
+            if (puller.isAbsentFrom(voters, file)) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    private void rebuild(StoredFile file) throws IOException, InterruptedException {
         if (shelf.confirm(file)) {
             return;
         }

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * <p><b>Why a promotion is safe.</b> For each roster that names this node as a listener, the walk starts over and reads
  * every byte, since the disk may be an old copy. The node is fit once it has every file that was committed up to a state
  * with that roster. Every later commit under the roster reached a majority of the next voters by itself.
+ * A file that no voter has, as after a revival, is done without: waiting for it would only keep the rest short of copies.
  */
 final class Restock implements Chore.Round {
     private static final Logger log = LoggerFactory.getLogger(Restock.class);
@@ -105,7 +106,7 @@ final class Restock implements Chore.Round {
         if (walked) {
             walk(sight.get(), newcomer);
         }
-        boolean fetched = fetchWanted();
+        boolean fetched = fetchWanted(roster);
         if (newcomer && cursor >= probation.lastSerial() && !wantsAnyUpTo(probation.lastSerial())) {
             fitForRoster = roster.index();
         }
@@ -125,14 +126,14 @@ final class Restock implements Chore.Round {
     }
 
     /** Returns whether the list got shorter. */
-    private boolean fetchWanted() throws InterruptedException {
+    private boolean fetchWanted(Roster roster) throws InterruptedException {
         boolean progress = false;
         IOException failure = null;
         for (StoredFile file : nextWanted()) {
             try {
                 if (!node.shelf().isArriving(file.getTicket(), PUSH_SILENCE)
                         || node.shelf().has(file)) {
-                    fetchIfNamed(file);
+                    fetchIfNamed(file, roster);
                     progress = true;
                 }
             } catch (IOException notYet) {
@@ -146,12 +147,15 @@ final class Restock implements Chore.Round {
         return progress;
     }
 
-    private void fetchIfNamed(StoredFile file) throws IOException, InterruptedException {
+    private void fetchIfNamed(StoredFile file, Roster roster) throws IOException, InterruptedException {
         boolean named = node.shards()
                 .readHere(shard, (view, _) -> view.names(file.getTicket()))
                 .orElseThrow(() -> new IOException("the replica is not running"));
-        if (named) {
-            fetcher.fetch(file);
+        if (named && !fetcher.fetch(file, roster.voters())) {
+            log.error(
+                    "{} has lost a file of {} bytes. Its object cannot be read until it is written again",
+                    shard,
+                    file.getSize());
         }
         forget(file);
     }

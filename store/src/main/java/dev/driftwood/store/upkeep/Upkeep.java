@@ -37,7 +37,8 @@ public final class Upkeep implements Losses, AutoCloseable {
     /** A replica's chores rest for this long unless a look finds news for them, so that an idle node stays idle. */
     private static final Duration RESTING_INTERVAL = Duration.ofSeconds(5);
 
-    private static final Duration SCRUB_LOOK_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration SHORTEST_SCRUB_LOOK = Duration.ofSeconds(2);
+    private static final Duration LONGEST_SCRUB_LOOK = Duration.ofSeconds(30);
 
     private final Node node;
     private final Fetcher fetcher;
@@ -72,7 +73,7 @@ public final class Upkeep implements Losses, AutoCloseable {
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
-                new Chore("store-scrub", SCRUB_LOOK_INTERVAL, new Scrubber(node, this, meters)),
+                new Chore("store-scrub", scrubLookInterval(node.settings()), new Scrubber(node, this, meters)),
                 new Chore("store-sweep", Clockwork.periodFor(node.settings()), new Sweeper(node, meters)));
     }
 
@@ -113,6 +114,13 @@ public final class Upkeep implements Losses, AutoCloseable {
                 crew.close();
             }
         });
+    }
+
+    private static Duration scrubLookInterval(StoreSettings settings) {
+        return Duration.ofSeconds(Math.clamp(
+                settings.scrubPause().toSeconds() / 10,
+                SHORTEST_SCRUB_LOOK.toSeconds(),
+                LONGEST_SCRUB_LOOK.toSeconds()));
     }
 
     private Crew startCrew(ShardId shard) {
