@@ -44,3 +44,19 @@ alone.
 In the node's profile, 30% is the copy that `pread` makes, about 10% is compiled Java with the CRC in it, and 43% is the
 event loops, nearly all of it the kernel's sending. So checking costs nearly as much as sending does over loopback, and
 it is the copy out of memory that costs, not the checksum.
+
+## Later: the wrong suspect
+
+Each MiB then gained a look at the page cache, with `mmap` and `mincore`, and the figure on the first host was 61%. That look was
+blamed. With one node on one core, under a profiler, it gave 52%, and the look was a small part of why.
+
+| CPU, where all but the JIT is 100 | Before | After | What changed |
+|---|---|---|---|
+| `sendfile` | 31 | 35 | |
+| The copy, and the CRC | 31 | 39 | |
+| Asking the page cache | 4.5 | 0.6 | `preadv2` with `RWF_NOWAIT` reads what is cached, and so says whether it was |
+| The timer's and the monitor's threads, to wait for the socket | 4.5 | 0.4 | `Alarms`, and a latch |
+| The JIT | 30 | 1.5 | Small nodes no longer optimise the platform's own code |
+
+That run then gave 71%. Three quarters of the time is now the kernel's two passes over the bytes, and one of them is the
+promise. So the figure depends on how fast the machine's memory is beside its network stack, and has little slack on this one.
