@@ -12,6 +12,20 @@ class LinkTest {
     private final Link link = new Link(() -> now);
 
     @Test
+    void parcelsShowAFullLinkButBusyCoresDoNot() {
+        var full = new Link(() -> 0);
+        var busy = new Link(() -> 0);
+        for (int i = 0; i < 50; i++) {
+            full.answered(Duration.ofMillis(2));
+            full.delivered(128 << 10, Duration.ofMillis(60));
+            busy.answered(Duration.ofMillis(59));
+            busy.delivered(128 << 10, Duration.ofMillis(60));
+        }
+        assertThat(full.nanosPerByte()).isGreaterThan(200);
+        assertThat(busy.nanosPerByte()).isLessThan(5);
+    }
+
+    @Test
     void itFollowsAChangeOfSpeedWithinTwoSeconds() {
         stream(32, Duration.ofSeconds(2));
         assertThat(link.nanosPerByte()).isBetween(28.0, 34.0);

@@ -47,6 +47,9 @@ public final class Quotes implements Market {
     /** A holder that spoke this recently is not asked again, so a node that ships very often lives on its receipts. */
     private static final Duration FRESH = Duration.ofMillis(50);
 
+    /** What a node that did not answer is taken to have quoted. */
+    private static final Duration SILENCE = Duration.ofSeconds(2);
+
     private static final int NEAR_BYSTANDERS = 4;
     private static final int FAR_BYSTANDERS = 4;
     private static final int QUOTES_AVERAGED = 16;
@@ -114,7 +117,8 @@ public final class Quotes implements Market {
                 offers.stream().anyMatch(isGoodEnough) ? List.of() : byFreshness.getOrDefault(false, List.of());
         asked.forEach(each -> Thread.startVirtualThread(() -> replies.add(ask(each, inquiry(read), first))));
 
-        Deadline deadline = offers.isEmpty() ? first : first.atMost(LATER_REPLIES);
+        boolean hasNoChoice = offers.isEmpty() && asked.stream().anyMatch(Candidate::isHolder);
+        Deadline deadline = hasNoChoice ? first : first.atMost(LATER_REPLIES);
         try {
             for (int i = 0; i < asked.size() && offers.stream().noneMatch(isGoodEnough); i++) {
                 Optional<Offer> reply = replies.poll(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
@@ -136,10 +140,13 @@ public final class Quotes implements Market {
 
     private Optional<Offer> ask(Candidate candidate, Inquiry inquiry, Deadline deadline) {
         try {
+            long sentAt = System.nanoTime();
             Quote quote = transport.call(candidate.node(), INQUIRE, inquiry, deadline);
+            liveness.linkTo(candidate.node()).answered(Duration.ofNanos(System.nanoTime() - sentAt));
             remember(candidate.node(), quote, Duration.ZERO);
             return Optional.of(new Offer(candidate, quote));
         } catch (CallFailed _) {
+            rememberSilence(candidate.node());
             return Optional.empty();
         }
     }
@@ -183,6 +190,16 @@ public final class Quotes implements Market {
                 node, new Heard(quote.toBuilder().setLongWaitMicros(waitMicros).build(), System.nanoTime()));
         long waitNanos = quote.getIsDiskSlow() ? SLOW_DISK.toNanos() : 1000 * quote.getLongWaitMicros();
         usualWaitNanos.updateAndGet(usual -> usual + (waitNanos - usual) / QUOTES_AVERAGED);
+    }
+
+    /** Its last quote would otherwise only get better with age, until it is suspected. */
+    void rememberSilence(NodeId node) {
+        long waitMicros = SILENCE.toNanos() / 1000;
+        Quote never = Quote.newBuilder()
+                .setShortWaitMicros(waitMicros)
+                .setLongWaitMicros(waitMicros)
+                .build();
+        heard.put(node, new Heard(never, System.nanoTime()));
     }
 
     /** For no object in particular. */

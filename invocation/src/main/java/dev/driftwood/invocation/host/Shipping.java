@@ -113,6 +113,7 @@ public final class Shipping implements Courier {
             return receipt.getTaken();
         } catch (CallFailed e) {
             LOG.debug("It could not go to {}: {}", node, e.getMessage());
+            quotes.rememberSilence(node);
             return false;
         } finally {
             buffer.release();
@@ -123,10 +124,14 @@ public final class Shipping implements Courier {
     private Receipt send(NodeId node, Parcel<Luggage> parcel) throws CallFailed {
         int size = parcel.attachment().remaining();
         Deadline deadline = Deadline.after(PATIENCE.plusMillis(size / SLOWEST_BYTES_A_MILLISECOND));
+        Link link = liveness.linkTo(node);
         if (size < BULKY_BYTES) {
-            return transport.callParcel(node, SHIP, parcel, deadline).message();
+            long sentAt = System.nanoTime();
+            Receipt receipt = transport.callParcel(node, SHIP, parcel, deadline).message();
+            link.delivered(size, Duration.ofNanos(System.nanoTime() - sentAt));
+            return receipt;
         }
-        try (Link.Transfer transfer = liveness.linkTo(node).begin(size)) {
+        try (Link.Transfer transfer = link.begin(size)) {
             Receipt receipt =
                     transport.callParcel(node, SHIP_BULKY, parcel, deadline).message();
             transfer.arrived();

@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The policies that weigh no sizes and no links. Where one does move a function, it picks the least busy holder as
+ * The policies that never weigh moving against pulling. Where one does move a function, it picks the holder as
  * carefully as {@link CheapestPlace} would, so that comparing them compares only the decision to move.
  */
 public record FixedPlace(Policy policy, Market market, Demand demand) implements Placement {
@@ -22,7 +22,7 @@ public record FixedPlace(Policy policy, Market market, Demand demand) implements
             return Place.HERE;
         }
         return switch (effect) {
-            case Effect.Read read -> forRead(read, journey);
+            case Effect.Read read -> forRead(read, rest, journey);
             // One that has read is already with its data, and its result is smaller than it is.
             case Effect.Mutation write
             when policy == Policy.SHIP && journey.readBytesBefore() == 0 && !market.holdsHere(write.key()) ->
@@ -34,7 +34,7 @@ public record FixedPlace(Policy policy, Market market, Demand demand) implements
         };
     }
 
-    private Place forRead(Effect.Read read, Journey journey) {
+    private Place forRead(Effect.Read read, Continuation rest, Journey journey) {
         var prices = new Prices(journey.forecast().within(read), read.objectBytes(), 1);
         Offer here = market.here(read);
         Offer best = here;
@@ -42,7 +42,15 @@ public record FixedPlace(Policy policy, Market market, Demand demand) implements
             List<Candidate> holders = holders(read.key(), journey);
             List<Offer> offers = new ArrayList<>(here.quote().getHasBytes() ? List.of(here) : List.of());
             offers.addAll(prices.offersOf(holders, read, market));
-            best = offers.stream().min(Comparator.comparingDouble(prices::run)).orElse(here);
+            long heapBytes = rest.estimatedBytes();
+            best = offers.stream()
+                    .min(Comparator.comparingDouble(offer -> prices.run(offer)
+                            + (offer.equals(here)
+                                    ? 0
+                                    : prices.ship(
+                                            heapBytes,
+                                            market.nanosPerByteTo(offer.from().node())))))
+                    .orElse(here);
         }
         demand.placed(journey.code(), read.key(), prices.leg(), prices.queueing(best));
         return best.equals(here) ? Place.HERE : new Place.At(best.from().node());
