@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The map never hears of these splits, as when its own group has no majority. So every call for the child is redirected. */
+/** Unless it is told, the map never hears of these splits, as when its own group has no majority. So calls for the child are redirected. */
 class SplitsTest {
     private static final ShardId CHILD = new ShardId(2);
     private static final List<String> KEYS =
@@ -138,6 +139,43 @@ class SplitsTest {
         until(() ->
                 c.replica(CHILD).filter(child -> child.context().index() >= 0).isPresent());
         assertEveryKeyRisesTo(3);
+    }
+
+    @Test
+    void aLastCopyThatSleptThroughTwoSplitsStillHasEveryKey() throws Exception {
+        until(() -> has(
+                c, SHARD, own -> own.context().equals(a.replica().orElseThrow().context())));
+        c.stop();
+        for (ShardId parent : List.of(SHARD, CHILD)) {
+            outsider.groups().split(parent, Deadline.after(PATIENCE));
+            until(() -> has(a, parent, split -> !split.splits().isEmpty()));
+            cluster.hearOf(a.replica(parent).orElseThrow().splits().getFirst());
+        }
+
+        reviveFromC();
+
+        assertEveryKeyRisesTo(2);
+        assertThat(c.replica().orElseThrow().context().range()).isEqualTo(HashRange.ALL.lowerHalf());
+    }
+
+    @Test
+    void aLastCopyThatIsFrozenFinishesItsSplit() throws Exception {
+        b.stop();
+        split();
+        until(() -> Step.FROZEN.isReachedBy(a));
+        c.stop();
+
+        reviveFromC();
+
+        assertEveryKeyRisesTo(2);
+    }
+
+    private void reviveFromC() throws IOException, NotApplied {
+        a.stop();
+        b.stop();
+        c.start();
+        cluster.publish();
+        c.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE));
     }
 
     @Test

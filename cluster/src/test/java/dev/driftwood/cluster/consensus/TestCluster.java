@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
                     ThreadLocalRandom.current().nextInt(250));
 
     private final List<Node> nodes = new ArrayList<>();
+    private final List<Split> splits = new ArrayList<>();
     private final Path folder;
     private final Thrift thrift;
     private int started;
@@ -135,12 +136,23 @@ final class TestCluster implements AutoCloseable {
         nodes.parallelStream().forEach(Node::stop);
     }
 
+    void hearOf(Split split) {
+        splits.add(split);
+        publish();
+    }
+
     /** Gives the running nodes a new map. */
     void publish() {
         List<Member> members = nodes.stream()
                 .map(node -> new Member(node.id(), Role.STORAGE, "rack-" + node.name, node.address))
                 .toList();
-        var map = new ClusterMap(1, ++epoch, members, List.of(new Shard(SHARD, Long.MIN_VALUE)), List.of(plan));
+        var shards = new ArrayList<>(List.of(new Shard(SHARD, Long.MIN_VALUE)));
+        var groups = new ArrayList<>(List.of(plan));
+        for (Split split : splits) {
+            shards.add(new Shard(split.child(), split.range().first()));
+            groups.add(Group.founded(split.child(), List.copyOf(split.founders().voters())));
+        }
+        var map = new ClusterMap(1, ++epoch, members, shards, groups);
         nodes.stream().filter(Node::isRunning).forEach(node -> node.life().maps.offer(map));
     }
 

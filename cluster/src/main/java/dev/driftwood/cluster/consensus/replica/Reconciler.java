@@ -40,6 +40,9 @@ record Reconciler(Host host, LocalReplica replica, Group plan) {
                 : Move.next(roster, plan, host.liveness()::isSuspect)
                         // A child is founded by the voters of the moment that its parent froze.
                         .filter(_ -> !replica.lineage().isFrozen())
+                        .filter(_ -> MissedSplit.of(
+                                        replica.context(), host.maps().current())
+                                .isEmpty())
                         .map(move -> make(move, roster))
                         .orElse(true);
         if (!done) {

@@ -2,14 +2,19 @@ package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.Host;
+import dev.driftwood.cluster.consensus.state.Lineage;
+import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.consensus.wire.Revived;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
@@ -18,11 +23,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An operator's last resort, for groups whose majority is gone for good: one survivor becomes the only voter, and is
@@ -37,6 +45,7 @@ public record Revival(Host host, Replicas replicas) {
     private static final Rpc<Revive, Revived> RPC =
             Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
     private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(50);
 
     public void serve() {
         host.transport().serve(RPC, (request, caller) -> reviveHere(request, caller.deadline()));
@@ -102,21 +111,95 @@ public record Revival(Host host, Replicas replicas) {
         if (!host.witnesses().isVouchedFor()) {
             throw new CallFailed.Refused("no witnesses vouch for this disk");
         }
-        var revived = Revived.newBuilder();
-        for (LocalReplica replica : replicas.all()) {
-            if (isHeir(replica, gone)) {
-                replicas.revive(replica, deadline);
-                revived.addGroups(replica.group().value());
+        var revived = new HashSet<GroupId>();
+        // An empty replica may be a child's, whose keys are all in its parent here. So those come last.
+        while (reviveEach(replica -> !isEmpty(replica), gone, revived, deadline) || !finishSplits(gone, revived)) {
+            if (!deadline.pause(POLL)) {
+                throw new NotApplied("a revived shard has yet to finish a split");
             }
         }
-        return revived.build();
+        reviveEach(Revival::isEmpty, gone, revived, deadline);
+        return Revived.newBuilder()
+                .addAllGroups(revived.stream().map(GroupId::value).toList())
+                .build();
+    }
+
+    /** Returns whether there were any. */
+    private boolean reviveEach(Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Deadline deadline)
+            throws CallFailed, IOException, NotApplied {
+        List<LocalReplica> heirs = replicas.all().stream()
+                .filter(due.and(replica -> isHeir(replica, gone)))
+                .toList();
+        for (LocalReplica replica : heirs) {
+            replicas.revive(replica, deadline);
+            revived.add(replica.group());
+        }
+        return !heirs.isEmpty();
+    }
+
+    /**
+     * Takes the next step of each split that a last copy was in the middle of, or had missed. Returns whether none is
+     * left. A child that lives on by itself must not be born again, so for that one the parent only lets go of the keys.
+     */
+    private boolean finishSplits(Set<NodeId> gone, Set<GroupId> revived) {
+        boolean finished = true;
+        for (LocalReplica parent : replicas.all()) {
+            Optional<ShardId> pending = parent.lineage().pending().map(Split::child);
+            Optional<MissedSplit> missed =
+                    MissedSplit.of(parent.context(), host.maps().current());
+            if (!parent.context().roster().voters().equals(Set.of(host.self()))
+                    || (pending.isEmpty() && missed.isEmpty())) {
+                continue;
+            }
+            finished = false;
+            ShardId child = pending.orElseGet(() -> missed.orElseThrow().child());
+            boolean isBornHere =
+                    (inherits(child, gone) || host.maps().current().group(child).isEmpty())
+                            && (pending.isPresent()
+                                    || replicas.get(child).map(Revival::isEmpty).orElse(true));
+            Batch.Builder steps = Batch.newBuilder();
+            if (pending.isEmpty()) {
+                steps.addCommands(Lineage.begin(missed.orElseThrow().range()));
+            }
+            if (isBornHere) {
+                revived.add(child);
+            } else {
+                steps.addCommands(Lineage.end(child));
+            }
+            if (steps.getCommandsCount() > 0 && parent.isLeader()) {
+                // Each step names what it expects to find, so the next turn may repeat it.
+                var _ = parent.raft().commit(steps.build());
+            }
+        }
+        return finished;
     }
 
     private boolean isHeir(LocalReplica replica, Set<NodeId> gone) {
-        return heir(host.maps().current().holders(replica.group()), gone).equals(Optional.of(host.self()))
+        return inherits(replica.group(), gone)
                 && replica.raft().electorates().stream()
                         .anyMatch(voters -> voters.contains(host.self())
                                 && heir(voters, gone).isPresent());
+    }
+
+    /** Of a child that the map has not heard of, the founders say what the map would. */
+    private boolean inherits(GroupId group, Set<NodeId> gone) {
+        Optional<Collection<NodeId>> voters = host.maps().current().group(group).map(Group::voters);
+        return voters.or(() -> foundersOf(group))
+                .flatMap(known -> heir(known, gone))
+                .equals(Optional.of(host.self()));
+    }
+
+    private Optional<Set<NodeId>> foundersOf(GroupId child) {
+        return replicas.all().stream()
+                .map(LocalReplica::lineage)
+                .flatMap(lineage -> Stream.concat(lineage.splits().stream(), lineage.pending().stream()))
+                .filter(split -> split.child().equals(child))
+                .map(split -> split.founders().voters())
+                .findAny();
+    }
+
+    private static boolean isEmpty(LocalReplica replica) {
+        return replica.raft().end().index() < 0;
     }
 
     /** The first of the voters that are left, if they are no majority. */

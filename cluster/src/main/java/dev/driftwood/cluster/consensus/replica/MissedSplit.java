@@ -1,0 +1,37 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.Shard;
+import dev.driftwood.cluster.map.ShardId;
+import java.util.Optional;
+
+/**
+ * A split that the map has heard of, and that a shard forgot when it was revived. Until it splits again, which gives
+ * the same child, two shards think that they have the upper half.
+ *
+ * @param range the shard's hashes before the split
+ */
+record MissedSplit(HashRange range, ShardId child) {
+    /** The earliest, if there are several. A shard that has never split does not know where its range ends. */
+    static Optional<MissedSplit> of(Context shard, ClusterMap map) {
+        if (!(shard.group() instanceof ShardId id) || Era.of(shard.index()).number() == 0) {
+            return Optional.empty();
+        }
+        return map.rangeOf(id)
+                .flatMap(left -> map.shards().reversed().stream()
+                        .filter(other -> other.firstHash() > left.last())
+                        .map(other -> new HashRange(
+                                left.first(),
+                                map.rangeAround(new KeyHash(other.firstHash())).last()))
+                        .filter(range -> shard.range().contains(new KeyHash(range.last())))
+                        .map(range -> new MissedSplit(range, new ShardId(Math.toIntExact(id.value() + range.parts()))))
+                        .filter(split -> map.shards()
+                                .contains(new Shard(
+                                        split.child, split.range.upperHalf().first())))
+                        .findFirst());
+    }
+}
