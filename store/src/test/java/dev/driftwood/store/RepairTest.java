@@ -8,6 +8,8 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.peer.FileService;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -108,5 +110,22 @@ class RepairTest extends StoreScenario {
 
         eventually().until(() -> c.files().isEmpty());
         assertThat(a.files()).hasSize(1);
+    }
+
+    /** All hashes would look like one range to it, and one shard's word would pass for every shard's. */
+    @Test
+    void aNodeThatHasNoMapYetDropsNothing() throws IOException {
+        putOnAllThree(CONTENT);
+        Node lost = rig.add("a");
+        Path file = lost.objects()
+                .resolve(c.objects().relativize(c.files().getFirst().toPath()));
+        Files.createDirectories(file.getParent());
+        Files.copy(c.files().getFirst().toPath(), file);
+
+        lost.store().start();
+
+        eventually().during(Duration.ofSeconds(3)).until(() -> Files.exists(file));
+        rig.setRoster(ids(a, b, c));
+        eventually().until(() -> !Files.exists(file));
     }
 }

@@ -61,6 +61,10 @@ public final class Shards {
         return of(new KeyHash(file.getKeyHash()));
     }
 
+    public boolean areKnown() {
+        return maps.current().isFounded();
+    }
+
     public HashRange rangeAround(KeyHash key) {
         return maps.current().rangeAround(key);
     }

@@ -52,6 +52,10 @@ final class Sweeper implements Chore.Round {
 
     @Override
     public void run() throws IOException, InterruptedException {
+        // Without a map all hashes look like one range, and so they do to a shard that has never split.
+        if (!node.shards().areKnown()) {
+            return;
+        }
         long start = System.nanoTime();
         waitingNanos = 0;
         absent.clear();
