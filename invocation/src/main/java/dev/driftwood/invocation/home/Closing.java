@@ -44,8 +44,8 @@ public final class Closing {
         return switch (lastWrite) {
             case WriteResult.Written written -> homes.fail(number, written.version());
             case WriteResult.ConditionFailed _, WriteResult.Rejected _, WriteResult.Barred _ -> homes.fail(number, 0);
-            // The mark has passed it, so it has ended.
-            case WriteResult.Forgotten _ -> Optional.empty();
+            // The mark has passed it, so it has ended and this changes nothing, unless a revived home has lost its end.
+            case WriteResult.Forgotten _ -> homes.fail(number, 0);
         };
     }
 

@@ -4,12 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,12 +42,45 @@ class ClosingTest {
         assertThat(withAShardSilentFor(left).wouldStall(HAS_WRITTEN)).isTrue();
     }
 
+    @Test
+    void anInvocationThatItsRevivedHomeNeverSawEndStillEnds() throws HomeUnreachable {
+        var homes = new Homes(new OneHome());
+        var request = Request.newBuilder().setId("id").build();
+        var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/output"));
+        var number = InvocationNumber.of(homes.accept(request, first.build()).getEntry());
+        var forgetful = (ObjectCalls) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectCalls.class},
+                (_, _, _) -> new WriteResult.Forgotten());
+
+        var _ = new Closing(homes, forgetful)
+                .giveUp(number, Fault.newBuilder().setCode("timed_out").build());
+
+        assertThat(homes.find("id").orElseThrow().getEnding().getFault().getCode())
+                .isEqualTo("timed_out");
+    }
+
     private static Closing withAShardSilentFor(Duration silence) {
         return new Closing(new Homes(new Unasked()), LookUps.thatFirst(deadline -> {
             if (deadline.remaining().compareTo(silence) < 0) {
                 throw new StoreException.Unavailable("it has no leader", null);
             }
         }));
+    }
+
+    private static final class OneHome implements GroupCalls {
+        private final MemoryTable table = new MemoryTable();
+        private final Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
+
+        @Override
+        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+            return new HomeMachine().apply(command, table, context);
+        }
+
+        @Override
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+            return new HomeMachine().query(query, table, context);
+        }
     }
 
     private static final class Unasked implements GroupCalls {
