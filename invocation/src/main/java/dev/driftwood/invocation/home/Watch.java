@@ -10,6 +10,12 @@ final class Watch {
      */
     private static final long MAX_UNLOGGED_NANOS = Duration.ofSeconds(12).toNanos();
 
+    /** A log that has stood still for the whole of the promised time had no majority, so less of that counts. */
+    private static final long OUTAGE_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private static final long MAX_UNLOGGED_IN_AN_OUTAGE_NANOS =
+            Duration.ofSeconds(8).toNanos();
+
     long heardAt;
     boolean isBeingHandled;
     boolean wasEvicted;
@@ -17,17 +23,23 @@ final class Watch {
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
+    private long loggedAt;
 
     Watch(long now) {
         heardAt = now;
         seenAt = now;
+        loggedAt = now;
     }
 
     void see(Duration logged, long now) {
         boolean isReprieved = logged.toNanos() < loggedNanos;
+        if (logged.toNanos() != loggedNanos) {
+            loggedAt = seenAt;
+        }
         loggedNanos = logged.toNanos();
+        long lead = now - loggedAt > OUTAGE_NANOS ? MAX_UNLOGGED_IN_AN_OUTAGE_NANOS : MAX_UNLOGGED_NANOS;
         long timed = isReprieved ? 0 : ageNanos + (now - seenAt);
-        ageNanos = Math.clamp(timed, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
+        ageNanos = Math.clamp(timed, loggedNanos, loggedNanos + lead);
         seenAt = now;
     }
 

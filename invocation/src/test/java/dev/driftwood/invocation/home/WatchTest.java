@@ -25,6 +25,18 @@ class WatchTest {
     }
 
     @Test
+    void aLongLossOfTheMajorityLeavesTimeToFinishForOneThatHadBegun() {
+        watch.see(ofSeconds(2), Duration.ofMinutes(10).toNanos());
+        assertThat(watch.age()).isLessThan(Recovery.TIME_LIMIT.minusSeconds(10));
+    }
+
+    @Test
+    void aLongElectionCountsInFull() {
+        watch.see(Duration.ZERO, ofSeconds(12).toNanos());
+        assertThat(watch.age()).isEqualTo(ofSeconds(12));
+    }
+
+    @Test
     void aRestartedReplicaCarriesOnFromTheLogAndAReprieveStartsAgain() {
         watch.see(ofSeconds(21), 0);
         assertThat(watch.age()).isEqualTo(ofSeconds(21));
