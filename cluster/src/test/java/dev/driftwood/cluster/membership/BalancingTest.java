@@ -2,6 +2,7 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.balance.FirstMap;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -155,6 +156,20 @@ class BalancingTest {
 
         assertThat(cluster.settle().map().groups())
                 .allMatch(group -> group.voters().size() == 3);
+    }
+
+    @Test
+    void sixCrowdedNodesGrowToSixtyWithoutSplitsAndEndUpEven() {
+        var founders = IntStream.range(0, 6)
+                .mapToObj(number -> Members.storage(number, 6))
+                .toList();
+        var cluster = new SimulatedCluster(FirstMap.of(1, founders, 240), 0);
+
+        IntStream.range(6, 60).forEach(number -> cluster.join(Members.storage(number, 6)));
+        report("growing from 6 to 60, which needs " + 54 * 12, cluster.settle());
+
+        assertWholeAndSpread(cluster.map());
+        assertEven(cluster);
     }
 
     @ParameterizedTest(name = "{0} at a time")

@@ -26,6 +26,7 @@ final class Network {
     private final Random random;
     private final Map<ShardId, Long> downUntil = new HashMap<>();
     private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
+    private final Map<KeyHash, ShardId> dealt = new HashMap<>();
     private double lossRate;
 
     Network(Timeline time, Random random) {
@@ -38,6 +39,11 @@ final class Network {
         }
     }
 
+    /** Gives the key to a shard whatever its hash, so none may split afterwards. */
+    void deal(String key) {
+        dealt.put(KeyHash.of(key), new ShardId(1 + Math.floorMod(key.hashCode(), SHARDS)));
+    }
+
     List<ShardId> shards() {
         return List.copyOf(ranges.keySet());
     }
@@ -47,6 +53,9 @@ final class Network {
     }
 
     ShardId shardOf(Recipient to) {
+        if (to instanceof KeyHash hash && dealt.containsKey(hash)) {
+            return dealt.get(hash);
+        }
         return to instanceof KeyHash hash
                 ? shards().stream()
                         .filter(shard -> rangeOf(shard).contains(hash))

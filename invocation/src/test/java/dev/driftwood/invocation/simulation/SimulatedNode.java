@@ -71,13 +71,13 @@ final class SimulatedNode implements Recovery.Runner {
         return !life.killed && life.pausedUntil <= world.time.now();
     }
 
-    /** Half of all sends start before they are accepted, and their gateway's patience is left to chance. */
+    /** If it starts before it is accepted, its gateway's patience is left to chance. */
     void send(Request request) {
         var send = new Send(homes, request);
         sends.put(request.getSeed(), send);
         world.time.spawn(life, () -> {
             try {
-                if (world.random.nextBoolean()) {
+                if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
                     send.acceptFirst().ifPresent(this::start);
                 } else {
                     begin(Attempt.beginEarly(request, here));

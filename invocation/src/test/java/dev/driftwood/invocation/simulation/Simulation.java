@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** A small cluster under a storm of faults, and then in the calm after it. The seed decides everything. */
 final class Simulation {
@@ -23,6 +24,7 @@ final class Simulation {
     private static final Duration TICK = Duration.ofMillis(400);
 
     final Timeline time = new Timeline();
+    final Workload workload;
     final Random random;
     final Network network;
     final SimulatedStore store;
@@ -35,7 +37,8 @@ final class Simulation {
     private final double crashRate;
     private long calmSince = STORM.toNanos();
 
-    Simulation(long seed, Sabotage sabotage) {
+    Simulation(long seed, Workload workload, Sabotage sabotage) {
+        this.workload = workload;
         this.sabotage = sabotage;
         random = new Random(new SplittableRandom(seed).nextLong());
         network = new Network(time, random);
@@ -45,21 +48,25 @@ final class Simulation {
         crashRate = random.nextDouble(0.1);
     }
 
-    /** Adds splits to the storm. */
-    Simulation withSplits() {
+    private void planSplits() {
         for (int splits = 1 + random.nextInt(MOST_SPLITS); splits > 0; splits--) {
             time.after(network.upTo(STORM), this::split);
         }
-        return this;
     }
 
     /** Throws if a promise is broken. Returns how each accepted invocation ended. */
     List<Entry> run() {
+        List<String> ids =
+                IntStream.range(0, INVOCATIONS).mapToObj(i -> "invocation-" + i).toList();
+        if (workload == Workload.ACCEPTED_FIRST) {
+            ids.forEach(network::deal);
+            ScriptedFunction.KEYS.forEach(network::deal);
+        } else if (workload == Workload.SPLITTING) {
+            planSplits();
+        }
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         ScriptedFunction.KEYS.forEach(store::overwrite);
-        for (int i = 0; i < INVOCATIONS; i++) {
-            sendAndResend("invocation-" + i);
-        }
+        ids.forEach(this::sendAndResend);
         network.loseCalls(random.nextDouble(0.25));
         time.after(STORM, () -> network.loseCalls(0));
         for (int faults = random.nextInt(16); faults > 0; faults--) {

@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.invocation.wire.Entry;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeat a seed with {@code -Dsimulation.first=SEED -Dsimulation.seeds=1}, or search further with more seeds. */
 class SimulationTest {
@@ -20,14 +19,14 @@ class SimulationTest {
     private static final long FIRST = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", USUAL_SEEDS);
 
-    @ParameterizedTest(name = "with splits: {0}")
-    @ValueSource(booleans = {false, true})
-    void everyPromiseHoldsWhateverFails(boolean splits) {
-        long seeds = splits ? Math.ceilDiv(SEEDS, 4) : SEEDS;
+    @ParameterizedTest
+    @EnumSource
+    void everyPromiseHoldsWhateverFails(Workload workload) {
+        long seeds = workload == Workload.SPLITTING ? Math.ceilDiv(SEEDS, 4) : SEEDS;
         Map<String, Long> endings = LongStream.range(FIRST, FIRST + seeds)
                 .parallel()
                 .boxed()
-                .flatMap(seed -> run(seed, Sabotage.NONE, splits).stream())
+                .flatMap(seed -> run(seed, workload, Sabotage.NONE).stream())
                 .collect(groupingBy(SimulationTest::classify, counting()));
         System.out.println(endings);
 
@@ -45,12 +44,13 @@ class SimulationTest {
         }
     }
 
-    @Test
-    void aSeedRepeatsItsRun() {
+    @ParameterizedTest
+    @EnumSource
+    void aSeedRepeatsItsRun(Workload workload) {
         for (long seed = 0; seed < 20; seed++) {
-            assertThat(run(seed, Sabotage.NONE))
+            assertThat(run(seed, workload, Sabotage.NONE))
                     .extracting(Entry::getWritesList)
-                    .isEqualTo(run(seed, Sabotage.NONE).stream()
+                    .isEqualTo(run(seed, workload, Sabotage.NONE).stream()
                             .map(Entry::getWritesList)
                             .toList());
         }
@@ -59,20 +59,18 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void aBrokenProtocolIsCaught(Sabotage sabotage) {
-        assertThatThrownBy(() -> LongStream.range(0, USUAL_SEEDS).forEach(seed -> run(seed, sabotage)))
-                .isInstanceOf(AssertionError.class)
-                .hasMessageStartingWith("seed ")
-                .satisfies(caught -> System.out.println(sabotage + ": " + caught.getMessage()));
+        for (Workload workload :
+                sabotage.needsSplits() ? EnumSet.of(Workload.SPLITTING) : EnumSet.allOf(Workload.class)) {
+            assertThatThrownBy(() -> LongStream.range(0, USUAL_SEEDS).forEach(seed -> run(seed, workload, sabotage)))
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageStartingWith("seed ")
+                    .satisfies(caught -> System.out.println(sabotage + ": " + caught.getMessage()));
+        }
     }
 
-    private static List<Entry> run(long seed, Sabotage sabotage) {
-        return run(seed, sabotage, sabotage.needsSplits());
-    }
-
-    private static List<Entry> run(long seed, Sabotage sabotage, boolean splits) {
+    private static List<Entry> run(long seed, Workload workload, Sabotage sabotage) {
         try {
-            var simulation = new Simulation(seed, sabotage);
-            return (splits ? simulation.withSplits() : simulation).run();
+            return new Simulation(seed, workload, sabotage).run();
         } catch (AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }
