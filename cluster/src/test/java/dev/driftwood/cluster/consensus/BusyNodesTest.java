@@ -84,11 +84,17 @@ class BusyNodesTest {
 
         for (int i = 0; i < 100; i++) {
             clock.addAndGet(second);
-            cpu.addAndGet(2 * second);
+            cpu.addAndGet(second * 8 / 5);
             assertThat(thrift.gap()).isPositive().isLessThan(Duration.ofMillis(50));
         }
+        for (int i = 0; i < 100; i++) {
+            clock.addAndGet(second);
+            cpu.addAndGet(2 * second);
+            assertThat(thrift.gap()).isPositive().isLessThan(Duration.ofMillis(100));
+        }
+        assertThat(thrift.gap()).isGreaterThan(Duration.ofMillis(50));
 
-        clock.addAndGet(second);
+        clock.addAndGet(2 * second);
         assertThat(thrift.gap()).isZero();
     }
 

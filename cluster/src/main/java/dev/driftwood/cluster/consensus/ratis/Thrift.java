@@ -11,12 +11,17 @@ import java.util.function.LongSupplier;
  * long as the node's cores are busy, and soon vanishes when they are not. Thread-safe.
  */
 public final class Thrift {
-    static final Duration LONGEST_GAP = Duration.ofMillis(25);
+    private static final Duration GAP_WHEN_BUSY = Duration.ofMillis(25);
+
+    /** With no core to spare, whatever an entry costs is waited for anyway, in some queue. */
+    private static final Duration GAP_WHEN_FULL = Duration.ofMillis(75);
+
     static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
     private static final Duration STEP = Duration.ofMillis(5);
     private static final Duration NEGLIGIBLE = Duration.ofMillis(1);
     private static final double BUSY_ABOVE = 0.7;
+    private static final double FULL_ABOVE = 0.9;
 
     private record Sample(long nanoTime, long cpuNanos, Duration gap) {}
 
@@ -47,10 +52,12 @@ public final class Thrift {
             return before.gap;
         }
         long cpu = cpuClock.getAsLong();
-        boolean busy = (double) (cpu - before.cpuNanos) > BUSY_ABOVE * cores * (double) elapsed;
-        long gap = busy
-                ? Math.min(before.gap.plus(STEP).toNanos(), LONGEST_GAP.toNanos())
-                : before.gap.toNanos() >> Math.min(Long.SIZE - 1, elapsed / SAMPLE_INTERVAL.toNanos());
+        double use = (double) (cpu - before.cpuNanos) / (cores * (double) elapsed);
+        long was = before.gap.toNanos();
+        long longest = (use > FULL_ABOVE ? GAP_WHEN_FULL : GAP_WHEN_BUSY).toNanos();
+        long gap = use > BUSY_ABOVE
+                ? Math.clamp(longest, was - STEP.toNanos(), was + STEP.toNanos())
+                : was >> Math.min(Long.SIZE - 1, elapsed / SAMPLE_INTERVAL.toNanos());
         Sample next = new Sample(now, cpu, gap < NEGLIGIBLE.toNanos() ? Duration.ZERO : Duration.ofNanos(gap));
         last = next;
         return next.gap;
