@@ -25,7 +25,7 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
 
     /**
      * Moving a short leg costs about as much CPU as running it, and is done on old quotes. So one whose bytes are here
-     * stays unless it would lose this much.
+     * stays unless it would lose this much, and moves only to a queue that is this much shorter than half its own.
      */
     private static final long SHORT_LEGS_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -120,6 +120,9 @@ public record CheapestPlace(Market market, Demand demand) implements Placement {
             double getThere = offer.from().equals(here.from())
                     ? 0
                     : prices.ship(heapBytes, market.nanosPerByteTo(offer.from().node()));
+            if (getThere > 0 && prices.leg().isShort() && here.quote().getHasBytes()) {
+                getThere += SHORT_LEGS_PATIENCE_NANOS + prices.waitForCore(here) / 2;
+            }
             double risk = journey.isAwaited() && !offer.quote().getHasBytes() ? AWAITED_PULL_NANOS : 0;
             return getThere + risk + prices.run(offer, holdersWait());
         }
