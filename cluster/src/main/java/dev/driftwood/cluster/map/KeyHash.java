@@ -2,9 +2,8 @@ package dev.driftwood.cluster.map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.driftwood.cluster.Hashing;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** A key's place among the shards. As a {@link Recipient}, it means whichever shard has that place by then. */
 public record KeyHash(long value) implements Recipient {
@@ -14,12 +13,6 @@ public record KeyHash(long value) implements Recipient {
 
     /** The first 8 bytes of the key's SHA-256. This decides where stored data lives, so it can never change. */
     public static KeyHash of(byte[] key) {
-        try {
-            return new KeyHash(
-                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(key))
-                            .getLong());
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
-        }
+        return new KeyHash(ByteBuffer.wrap(Hashing.SHA_256.begin().digest(key)).getLong());
     }
 }

@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.Hashing;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.run.FunctionRuntime;
-import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
@@ -116,7 +116,7 @@ public final class Modules implements AutoCloseable {
     }
 
     static String sha256(byte[] bytes) {
-        return HexFormat.of().formatHex(Digests.sha256().digest(bytes));
+        return HexFormat.of().formatHex(Hashing.SHA_256.begin().digest(bytes));
     }
 
     private static ObjectName nameOf(String hash) {

@@ -3,8 +3,8 @@ package dev.driftwood.invocation.home;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Hashing;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /** How a home recognises things that it does not keep whole. */
 public final class Digests {
@@ -18,18 +18,10 @@ public final class Digests {
 
     /** The first half of a SHA-256 that continues from an earlier digest. */
     public static ByteString of(ByteString earlier, String text, ByteString bytes) {
-        MessageDigest sha = sha256();
+        MessageDigest sha = Hashing.SHA_256.begin();
         sha.update(earlier.asReadOnlyByteBuffer());
         sha.update((text.length() + ":" + text).getBytes(UTF_8));
         bytes.asReadOnlyByteBufferList().forEach(sha::update);
         return ByteString.copyFrom(sha.digest(), 0, BYTES);
-    }
-
-    public static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JVM has SHA-256", e);
-        }
     }
 }

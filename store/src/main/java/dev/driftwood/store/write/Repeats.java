@@ -3,11 +3,11 @@ package dev.driftwood.store.write;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Hashing;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Shared;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 
 /**
@@ -52,12 +52,8 @@ final class Repeats {
     }
 
     private static ByteString sha256(ByteString bytes) {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            bytes.asReadOnlyByteBufferList().forEach(digest::update);
-            return ByteString.copyFrom(digest.digest());
-        } catch (NoSuchAlgorithmException missing) {
-            throw new IllegalStateException("this JDK has no SHA-256", missing);
-        }
+        MessageDigest digest = Hashing.SHA_256.begin();
+        bytes.asReadOnlyByteBufferList().forEach(digest::update);
+        return ByteString.copyFrom(digest.digest());
     }
 }
