@@ -54,7 +54,7 @@ public final class Homes {
                 .setSequence(number.sequence())
                 .setStep(step)
                 .setIntent(intent);
-        return commit(number.home(), Command.newBuilder().setIntend(intend));
+        return commit(number, Command.newBuilder().setIntend(intend));
     }
 
     /** Returns the ended entry, whichever attempt ended it, or nothing if the history has left this attempt behind. */
@@ -65,19 +65,18 @@ public final class Homes {
                 .setStep(step)
                 .setPreviousWriteVersion(previousWriteVersion)
                 .setEnding(ending);
-        return entryOf(commit(number.home(), Command.newBuilder().setFinish(finish)))
-                .filter(Entry::hasEnding);
+        return entryOf(commit(number, Command.newBuilder().setFinish(finish))).filter(Entry::hasEnding);
     }
 
     Verdict close(InvocationNumber number, Fault fault) throws HomeUnreachable {
         var close = Command.Close.newBuilder().setSequence(number.sequence()).setFault(fault);
-        return commit(number.home(), Command.newBuilder().setClose(close));
+        return commit(number, Command.newBuilder().setClose(close));
     }
 
     Optional<Entry> fail(InvocationNumber number, long previousWriteVersion) throws HomeUnreachable {
         var fail =
                 Command.Fail.newBuilder().setSequence(number.sequence()).setPreviousWriteVersion(previousWriteVersion);
-        return entryOf(commit(number.home(), Command.newBuilder().setFail(fail)));
+        return entryOf(commit(number, Command.newBuilder().setFail(fail)));
     }
 
     /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
@@ -86,12 +85,12 @@ public final class Homes {
                 .setSequence(number.sequence())
                 .setAttempt(attempt)
                 .setExcused(excused);
-        return commit(number.home(), Command.newBuilder().setRetry(retry));
+        return commit(number, Command.newBuilder().setRetry(retry));
     }
 
     void reprieve(InvocationNumber number) throws HomeUnreachable {
         var reprieve = Command.Reprieve.newBuilder().setSequence(number.sequence());
-        commit(number.home(), Command.newBuilder().setReprieve(reprieve));
+        commit(number, Command.newBuilder().setReprieve(reprieve));
     }
 
     void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {
@@ -102,6 +101,11 @@ public final class Homes {
     boolean expire(ShardId home, long period) throws HomeUnreachable {
         var expire = Command.Expire.newBuilder().setPeriod(period);
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
+    }
+
+    private Verdict commit(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
+        command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
+        return commit(number.home(), command);
     }
 
     private Verdict commit(Recipient home, Command.Builder command) throws HomeUnreachable {

@@ -66,6 +66,9 @@ final class Ledger {
 
     /** Any command may be repeated, however late. At worst that moves the moment at which home gives up. */
     Verdict apply(Command command) {
+        if (era.number() > 0 && command.hasAddressee() && isLost(command.getAddressee())) {
+            return DENIED;
+        }
         return switch (command.getKindCase()) {
             case ACCEPT -> accept(command.getAccept());
             case INTEND -> intend(command.getIntend());
@@ -78,6 +81,12 @@ final class Ledger {
             case EXPIRE -> expire(command.getExpire());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
+    }
+
+    private boolean isLost(Command.Addressee addressee) {
+        return entries.numbered(addressee.getSequence())
+                .filter(entry -> entry.getSeries() != addressee.getSeries())
+                .isPresent();
     }
 
     /** Granted to the one send that made the entry. Every other send of the id is shown the entry. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;
@@ -13,6 +14,7 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -44,7 +46,7 @@ class ClosingTest {
 
     @Test
     void anInvocationThatItsRevivedHomeNeverSawEndStillEnds() throws HomeUnreachable {
-        var homes = new Homes(new OneHome());
+        var homes = new Homes(new OneHome(new Era(0)));
         var request = Request.newBuilder().setId("id").build();
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/output"));
         var number = InvocationNumber.of(homes.accept(request, first.build()).getEntry());
@@ -60,6 +62,26 @@ class ClosingTest {
                 .isEqualTo("timed_out");
     }
 
+    @Test
+    void aNumberThatARevivedHomeHasLostDoesNotEndTheInvocationThatGetsItsSequence() throws HomeUnreachable {
+        var request = Request.newBuilder().setId("lost").build();
+        Entry lost = new Homes(new OneHome(new Era(0)))
+                .accept(request, FirstStep.getDefaultInstance())
+                .getEntry();
+        var revived = new Homes(new OneHome(new Era(1)));
+        Entry next = revived.accept(request.toBuilder().setId("next").build(), FirstStep.getDefaultInstance())
+                .getEntry();
+        assertThat(next.getSequence()).isEqualTo(lost.getSequence());
+
+        assertThat(revived.finish(InvocationNumber.of(lost), 0, 0, Ending.getDefaultInstance()))
+                .isEmpty();
+        assertThat(revived.close(InvocationNumber.of(lost), Fault.getDefaultInstance())
+                        .hasEntry())
+                .isFalse();
+
+        assertThat(revived.find("next")).contains(next);
+    }
+
     private static Closing withAShardSilentFor(Duration silence) {
         return new Closing(new Homes(new Unasked()), LookUps.thatFirst(deadline -> {
             if (deadline.remaining().compareTo(silence) < 0) {
@@ -70,7 +92,11 @@ class ClosingTest {
 
     private static final class OneHome implements GroupCalls {
         private final MemoryTable table = new MemoryTable();
-        private final Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
+        private final Context context;
+
+        OneHome(Era era) {
+            context = new Context(new ShardId(1), era.firstIndex(), Roster.UNKNOWN, HashRange.ALL);
+        }
 
         @Override
         public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
