@@ -332,7 +332,7 @@ paths:
         required: true
         content:
           text/plain:
-            schema: {enum: [adaptive, feedback, ship, pull, route]}
+            schema: {enum: [adaptive, ship, pull, route]}
       responses:
         "200":
           description: The rule that is now in use

@@ -27,7 +27,6 @@ public final class ChosenPolicy implements Placement {
     private Placement ruleOf(Policy policy) {
         return switch (policy) {
             case ADAPTIVE -> new CheapestPlace(market, demand);
-            case FEEDBACK -> new FeedbackPlace(market, demand);
             case SHIP, PULL, ROUTE -> new FixedPlace(policy, market, demand);
         };
     }

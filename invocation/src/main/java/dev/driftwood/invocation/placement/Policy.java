@@ -4,8 +4,6 @@ package dev.driftwood.invocation.placement;
 public enum Policy {
     /** Whatever costs least: a holder, this node, or an idle node that pulls. */
     ADAPTIVE,
-    /** Keeps a share of the work here, and adjusts that share by where the queues are. */
-    FEEDBACK,
     /** Always the least busy holder. */
     SHIP,
     /** Never moves. */
