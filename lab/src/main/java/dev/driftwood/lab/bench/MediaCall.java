@@ -4,13 +4,25 @@ import dev.driftwood.lab.Json;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.load.Call;
+import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
-/** A request of the media mix. It is right if it wrote just its output, and that is what the native build makes. */
-record MediaCall(Request request, References references) implements Call {
+/**
+ * A request of the media mix. It is right if it wrote just its output, and that passes.
+ *
+ * @param judge says what is wrong with a job's output
+ */
+public record MediaCall(Request request, References references, BiFunction<Job, byte[], Optional<String>> judge)
+        implements Call {
+    /** Its output must be what the native build makes. */
+    public MediaCall(Request request, References references) {
+        this(request, references, references::check);
+    }
+
     @Override
     public String function() {
         return request.function();
@@ -28,6 +40,6 @@ record MediaCall(Request request, References references) implements Call {
 
     @Override
     public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
-        return Call.checkOutput(reply, client, request.output(), output -> references.check(request.job(), output));
+        return Call.checkOutput(reply, client, request.output(), output -> judge.apply(request.job(), output));
     }
 }

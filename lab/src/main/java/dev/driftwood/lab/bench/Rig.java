@@ -18,7 +18,6 @@ import dev.driftwood.lab.media.MediaObject;
 import dev.driftwood.lab.media.Mix;
 import dev.driftwood.lab.media.MixSpec;
 import dev.driftwood.lab.media.References;
-import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.network.LinkRate;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,11 +143,7 @@ public final class Rig {
 
     /** A call with an output of its own. */
     public Call call(Job job, int liveStateKib) {
-        return call(job.to(newOutput(), liveStateKib));
-    }
-
-    public Call call(Request request) {
-        return new MediaCall(request, references);
+        return new MediaCall(job.to(newOutput(), liveStateKib), references);
     }
 
     /** Searches for the goodput of the plan's mix. */

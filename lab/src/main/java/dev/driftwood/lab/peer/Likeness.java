@@ -12,6 +12,9 @@ import javax.imageio.ImageIO;
 
 /** How alike two pictures are, as the peak signal-to-noise ratio in dB. Neither rival's code takes part. */
 public final class Likeness {
+    /** Two thumbnails of one photo score more than this, and those of two photos less. */
+    public static final double SAME_PICTURE_DB = 25;
+
     private Likeness() {}
 
     /** It is 0 if either is no picture, or if their sizes differ by more than rounding. */

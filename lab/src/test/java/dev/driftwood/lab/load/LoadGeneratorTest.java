@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,36 @@ class LoadGeneratorTest {
                     .endsWith("it printed wrong");
         } finally {
             release.complete(null);
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void failingOverSendsTheSameKeyUntilItIsSettled() throws IOException {
+        var keys = new CopyOnWriteArrayList<String>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+            if (keys.size() > 1) {
+                exchange.sendResponseHeaders(200, 0);
+                String state = keys.size() == 2 ? "unknown" : "succeeded";
+                exchange.getResponseBody().write(("{\"state\": \"" + state + "\"}").getBytes(UTF_8));
+            }
+            exchange.close();
+        });
+        server.start();
+        try {
+            var node = new DriftwoodClient(
+                    URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
+            var generator = new LoadGenerator(
+                    Collections.nCopies(5, node),
+                    Balancing.FAILING_OVER,
+                    _ -> new Echo(Duration.ZERO),
+                    new SplittableRandom(1));
+
+            assertThat(generator.oneByOne(1)).allMatch(Send::succeeded);
+            assertThat(keys).hasSize(3).containsOnly(keys.getFirst());
+        } finally {
             server.stop(0);
         }
     }

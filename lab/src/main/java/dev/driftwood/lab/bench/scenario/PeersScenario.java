@@ -3,8 +3,8 @@ package dev.driftwood.lab.bench.scenario;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.averagingDouble;
 
-import dev.driftwood.lab.Json;
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.bench.MediaCall;
 import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
@@ -12,8 +12,6 @@ import dev.driftwood.lab.bench.Trials;
 import dev.driftwood.lab.bench.report.Finding;
 import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ReachReport;
-import dev.driftwood.lab.client.DriftwoodClient;
-import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.load.Balancing;
 import dev.driftwood.lab.load.Call;
@@ -47,9 +45,6 @@ public final class PeersScenario {
     /** Load that is not counted: sharp fills its cache, and Driftwood's shards find their leaders again. */
     private static final Duration SETTLING = Duration.ofSeconds(6);
 
-    /** Two thumbnails of one photo score over 30 dB, and those of two photos under 20. */
-    private static final double SAME_PICTURE_DB = 25;
-
     private static final int PHOTOS_JUDGED = 16;
     private static final double LEVEL_DB = -0.5;
 
@@ -80,7 +75,7 @@ public final class PeersScenario {
         driftwood = rig.traffic().balanced(Balancing.LEAST_BUSY);
         var mix = new Mix(rig.corpus(), rig.plan().mix());
         sharp = new Traffic(
-                service.clients(), Balancing.LEAST_BUSY, random -> new SharpCall(mix.next(random, Rig.newOutput())));
+                service.clients(), Balancing.LEAST_BUSY, random -> sharpCall(mix.next(random, Rig.newOutput())));
     }
 
     /** @param rig whose mix is thumbnails alone */
@@ -162,8 +157,8 @@ public final class PeersScenario {
 
     private void compareQuality(List<MediaObject> photos) {
         rig.lab().setUplink(UNLIMITED);
-        Quality ours = quality("Driftwood", driftwood, photos, rig::call);
-        Quality theirs = quality("sharp", sharp, photos, SharpCall::new);
+        Quality ours = quality("Driftwood", driftwood, photos, request -> new MediaCall(request, rig.references()));
+        Quality theirs = quality("sharp", sharp, photos, this::sharpCall);
         String what = "dB of PSNR more than sharp (%.1f dB in %.0f bytes; sharp %.1f dB in %.0f)"
                 .formatted(ours.db(), ours.bytes(), theirs.db(), theirs.bytes());
         report.add(Finding.atLeast("quality", what, ours.db() - theirs.db(), LEVEL_DB));
@@ -190,39 +185,17 @@ public final class PeersScenario {
                 each.stream().collect(averagingDouble(Quality::bytes)));
     }
 
+    private Call sharpCall(Request request) {
+        return new MediaCall(request, rig.references(), this::looksWrong);
+    }
+
     /** sharp resizes in its own way, so its output need only look like the native build's. */
-    private final class SharpCall implements Call {
-        private final Request request;
-
-        SharpCall(Request request) {
-            this.request = request;
-        }
-
-        @Override
-        public String function() {
-            return request.function();
-        }
-
-        @Override
-        public String arguments() {
-            return Json.compact(request.arguments());
-        }
-
-        @Override
-        public Duration nativeCpu() {
-            return rig.references().nativeCpu(request.job());
-        }
-
-        @Override
-        public Optional<String> findFault(InvocationReply reply, DriftwoodClient client) {
-            return Call.checkOutput(reply, client, request.output(), bytes -> {
-                double db = likenesses.computeIfAbsent(
-                        new Output(request.job(), ByteBuffer.wrap(bytes)),
-                        _ -> Likeness.between(bytes, rig.references().output(request.job())));
-                return db >= SAME_PICTURE_DB
-                        ? Optional.empty()
-                        : Optional.of("it is only %.1f dB like the native build's".formatted(db));
-            });
-        }
+    private Optional<String> looksWrong(Job job, byte[] output) {
+        double db = likenesses.computeIfAbsent(
+                new Output(job, ByteBuffer.wrap(output)),
+                _ -> Likeness.between(output, rig.references().output(job)));
+        return db >= Likeness.SAME_PICTURE_DB
+                ? Optional.empty()
+                : Optional.of("it is only %.1f dB like the native build's".formatted(db));
     }
 }
