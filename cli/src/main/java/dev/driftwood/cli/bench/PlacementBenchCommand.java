@@ -4,6 +4,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.scenario.PlacementScenario;
 import dev.driftwood.lab.bench.scenario.PlacementScenario.Row;
 import dev.driftwood.lab.network.LinkRate;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -55,6 +56,13 @@ public final class PlacementBenchCommand implements Runnable {
             description = "The uplinks of the sweep. Default: ${DEFAULT-VALUE}.")
     List<LinkRate> rates;
 
+    @Option(
+            names = "--goodput-rates",
+            paramLabel = "RATE",
+            split = ",",
+            description = "The uplinks of the goodput row, which is slow. Default: those of the sweep.")
+    List<LinkRate> goodputRates = new ArrayList<>();
+
     @Mixin
     BenchOptions options;
 
@@ -63,7 +71,8 @@ public final class PlacementBenchCommand implements Runnable {
         if (options.cluster().uplink() == null) {
             throw new LabException("this benchmark is about uplinks; leave --unshaped out");
         }
-        var choice = new PlacementScenario.Choice(EnumSet.copyOf(rows), rules, fixed, rates);
+        var choice = new PlacementScenario.Choice(
+                EnumSet.copyOf(rows), rules, fixed, rates, goodputRates.isEmpty() ? rates : goodputRates);
         options.publish(PlacementScenario.run(options.plan(), options.cluster(), choice));
     }
 }

@@ -54,7 +54,8 @@ public final class PlacementScenario {
      * @param rules those under test
      * @param fixed what they are measured against in the sweeps
      */
-    public record Choice(Set<Row> rows, List<String> rules, List<String> fixed, List<LinkRate> rates) {}
+    public record Choice(
+            Set<Row> rows, List<String> rules, List<String> fixed, List<LinkRate> rates, List<LinkRate> goodputRates) {}
 
     private record Point(String policy, LinkRate rate) {
         @Override
@@ -123,11 +124,17 @@ public final class PlacementScenario {
                     .flatMap(List::stream)
                     .forEach(policy -> saturate(new Point(policy, rate)));
         }
-        report.add(plot("placement-throughput", "Saturated throughput, invocations a second", false, this::throughput));
+        report.add(plot(
+                "placement-throughput",
+                "Saturated throughput, invocations a second",
+                false,
+                choice.rates(),
+                this::throughput));
         report.add(plot(
                 "placement-bytes",
                 "KiB across racks for each invocation, at saturation",
                 true,
+                choice.rates(),
                 point -> atSaturation(point, Run::bytesAcrossRacks) / 1024));
         for (String rule : choice.rules()) {
             List<Point> points =
@@ -154,7 +161,7 @@ public final class PlacementScenario {
     }
 
     private void goodput() {
-        report.add(plot("placement-goodput", "Goodput, invocations a second", false, point -> {
+        report.add(plot("placement-goodput", "Goodput, invocations a second", false, choice.goodputRates(), point -> {
             double limit = throughput(point);
             moveTo(point);
             return trials.goodput(point + ", ", traffic, limit)
@@ -266,16 +273,17 @@ public final class PlacementScenario {
     }
 
     /** Measures rate by rate, so that the policies which are compared run next to one another in time. */
-    private Plot plot(String name, String title, boolean logarithmic, ToDoubleFunction<Point> figure) {
+    private Plot plot(
+            String name, String title, boolean logarithmic, List<LinkRate> rates, ToDoubleFunction<Point> figure) {
         List<Plot.Series> lines = Stream.concat(choice.rules().stream(), choice.fixed().stream())
                 .distinct()
                 .map(policy -> new Plot.Series(policy, new ArrayList<>()))
                 .toList();
-        for (LinkRate rate : choice.rates()) {
+        for (LinkRate rate : rates) {
             lines.forEach(line -> line.values().add(figure.applyAsDouble(new Point(line.name(), rate))));
         }
-        List<String> rates = choice.rates().stream().map(LinkRate::toString).toList();
-        return new Plot(name, title, "each rack's uplink", rates, logarithmic, lines);
+        List<String> labels = rates.stream().map(LinkRate::toString).toList();
+        return new Plot(name, title, "each rack's uplink", labels, logarithmic, lines);
     }
 
     private double throughput(Point point) {
