@@ -58,6 +58,23 @@ final class Copy {
         }
     }
 
+    /** @return false if any of the bytes are not here, or have gone bad. Reading chunk by chunk shows which */
+    boolean readAcross(Chunk first, Chunk last, long offset, ByteBuffer into) {
+        if (!hasAll(first, last)) {
+            return false;
+        }
+        try {
+            bytes.read(offset, into);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private synchronized boolean hasAll(Chunk first, Chunk last) {
+        return chunks.nextClearBit(first.index()) > last.index();
+    }
+
     /** @return false if the disk is full, or the copy has been dropped */
     boolean keep(Chunk chunk, ByteBuffer content) {
         try {

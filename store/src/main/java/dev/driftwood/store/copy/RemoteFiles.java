@@ -44,7 +44,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
     private static final Duration UNCLAIMED_LIFE = Duration.ofSeconds(2);
     private static final Duration TIDY_INTERVAL = Duration.ofSeconds(1);
 
-    private static final int FILLERS = 3;
+    private static final int FILLERS = 4;
 
     private final Puller puller;
     private final Copies copies;
@@ -139,6 +139,20 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
             }
             at = chunk.end();
         }
+    }
+
+    /** Fills {@code into} at one go if the cached copy has all of the range. Otherwise it adds nothing. */
+    public boolean readCopied(StoredFile file, long offset, ByteBuffer into) {
+        int length = into.remaining();
+        boolean done = copies.of(file)
+                .filter(copy ->
+                        copy.readAcross(Chunk.at(file, offset), Chunk.at(file, offset + length - 1), offset, into))
+                .isPresent();
+        if (done) {
+            var _ = copies.noteRead(file, offset, length);
+            fromCopy.increment(length);
+        }
+        return done;
     }
 
     /** Fills {@code into} from within one chunk. Returns false, having added nothing, if no node gave the bytes. */

@@ -55,22 +55,29 @@ final class VersionReader implements ObjectReader {
             }
             Extent extent = here.extentAt(at);
             long within = at - extent.getOffset();
-            // Steps end on block boundaries, so that only the first and the last need a block in part.
-            long step = Math.min(here.remainingIn(extent, at), STEP_BYTES - within % STEP_BYTES);
-            int length = (int) Math.min(step, into.remaining());
-            ByteBuffer piece = into.slice(into.position(), length);
-            if (extent.hasFile()) {
-                readFile(extent.getFile(), within, piece, expectedEnd - extent.getOffset(), deadline);
-            } else {
-                extent.getInline()
-                        .substring((int) within, (int) within + length)
-                        .copyTo(piece);
-            }
+            int most = (int) Math.min(here.remainingIn(extent, at), into.remaining());
+            int length = readPart(extent, within, into.slice(into.position(), most), expectedEnd, deadline);
             into.position(into.position() + length);
             at += length;
         }
         lastEnd = at;
         return (int) (at - offset);
+    }
+
+    /** Fills as much of {@code into} as one source can be asked for at once, and returns how much that is. */
+    private int readPart(Extent extent, long within, ByteBuffer into, long expectedEnd, Deadline deadline) {
+        int wanted = into.remaining();
+        if (!extent.hasFile()) {
+            extent.getInline().substring((int) within, (int) within + wanted).copyTo(into);
+            return wanted;
+        }
+        if (node.remote().readCopied(extent.getFile(), within, into)) {
+            return wanted;
+        }
+        // Steps end on block boundaries, so that only the first and the last need a block in part.
+        int length = (int) Math.min(wanted, STEP_BYTES - within % STEP_BYTES);
+        readFile(extent.getFile(), within, into.limit(length), expectedEnd - extent.getOffset(), deadline);
+        return length;
     }
 
     @Override
