@@ -32,13 +32,15 @@ The first design had the attempt propose its own acceptance from wherever it had
 but the gateway could then never say `refused`, and a resend's attempt could be accepted after the record that it had
 joined had expired. So the attempt *claims* its acceptance from the gateway, which proposes once (`Send`).
 
-It costs three things:
+It costs four things:
 
 - **A resend runs the function** before it learns that it is one. That is 100 ms wasted against 2 saved, so a gateway keeps
   an account of the two, and accepts first while it is overdrawn (`HeadStarts`). Signed URLs and retry storms end up there.
 - **A record appears later.** Asking for a running invocation by its id can get 404 for half a second. Async sends are
   accepted first, since that is what they wait for.
 - **A function that runs for over 375 ms** claims its acceptance alone, and makes four commits as before.
+- **Home's count of attempts does not cover an early run.** A function that found a way to kill its node could do so once
+  more for each resend, as it always could for each new id.
 
 ## Ahead is not
 
@@ -47,4 +49,11 @@ that home does not know to be true. Until it does, home may not show the record 
 wait, and must fail if the attempt has died and the output's shard has no majority. That gives up "a found record is
 always 200" for 3 ms. It also took the version from `dw_write`, and was a second path through the effect handler.
 
-All four are in "invocation: run ahead of a blind write, beside the other ways of committing". The next commit removes three.
+## What was left after that
+
+With three commits, a thumbnail still cost 23 to 46 ms outside its own code, on three busy cores, and about 200 context
+switches. No method has more than 3% of that. We guessed that entries were the cost, and forced a gap of 100 ms between
+each shard's entries: a third fewer were made, the median wait rose by 80 to 200 ms, and the CPU for a call stayed at 59 to
+66 ms. That was not kept.
+
+All four ways are in "invocation: run ahead of a blind write, beside the other ways of committing". The next commit removes three.

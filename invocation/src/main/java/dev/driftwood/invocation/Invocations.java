@@ -38,8 +38,10 @@ public final class Invocations {
     /** An early attempt claims its acceptance once its first report is due. Twice as long means that it is lost. */
     private static final Duration CLAIM_PATIENCE = Reports.INTERVAL.multipliedBy(2);
 
-    private final NodeId self;
+    /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
+    private static final int LAGS_IN_PATIENCE = 8;
 
+    private final NodeId self;
     private final Functions functions;
     private final Homes homes;
     private final Host host;
@@ -51,9 +53,7 @@ public final class Invocations {
 
     Invocations(
             NodeId self, Functions functions, Homes homes, Host host, Claims claims, Endings endings, Budget memory) {
-
         this.self = self;
-
         this.functions = functions;
         this.homes = homes;
         this.host = host;
@@ -124,7 +124,7 @@ public final class Invocations {
 
     private void startThenAccept(Send send) throws HomeUnreachable {
         host.startEarly(send.request());
-        if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(8))))) {
+        if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE))))) {
             return;
         }
         if (host.admitRetry()) {

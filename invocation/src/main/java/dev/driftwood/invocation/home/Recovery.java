@@ -75,7 +75,6 @@ public final class Recovery {
 
     private Map<Long, Watch> watches = new HashMap<>();
     private @Nullable State lastRead;
-
     private long agedAt;
     private long period = -1;
     private long periodSeenAt;
