@@ -38,12 +38,14 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
 
     private static final int CLIENTS = 16;
     private static final int FEW = 1000;
-    private static final int ROUNDS = 7;
-    private static final int WARM_UP_ROUNDS = 3;
-    private static final int LOOK_UPS_PER_ROUND = 2000;
+    private static final int ROUNDS = 5;
+    private static final int WARM_UP_ROUNDS = 2;
+    private static final int LOOK_UPS_PER_ROUND = 8000;
+    private static final int LOOK_UPS_AT_ONCE = 4;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
-    /** One look-up at a time. The node's CPU includes whatever it does in the background meanwhile. */
+    /** With several look-ups at a time, since one by one most of the cost is in waking threads.
+     * The node's CPU includes whatever it does in the background meanwhile. */
     public record Cost(double meanMicros, double p99Micros, double cpuMicros) {}
 
     /** The rounds were taken in turns. Each ratio is of the medians. */
@@ -71,7 +73,7 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
             restarts.add(restart(full));
 
             // Both are warmed alike, and the full one gets over its start.
-            soak(empty, Duration.ofSeconds(30));
+            soak(empty, Duration.ofSeconds(10));
             Soak soaked = soak(full, soak);
             progress.accept(soaked.toString());
             Comparison objects = compare(empty, full, Holder::lookUpAnObject);
@@ -161,13 +163,15 @@ public record ShareBenchmark(ClusterSpec spec, Holdings holdings, Duration soak,
     }
 
     private static Cost cost(Holder holder, Consumer<Holder> lookUp) {
-        var micros = new Histogram(3);
+        var micros = new ConcurrentHistogram(3);
         Duration cpuBefore = holder.process().cpuTime();
-        for (int i = 0; i < LOOK_UPS_PER_ROUND; i++) {
-            long start = System.nanoTime();
-            lookUp.accept(holder);
-            micros.recordValue((System.nanoTime() - start) / 1000);
-        }
+        Parallel.forEach(Collections.nCopies(LOOK_UPS_AT_ONCE, holder), _ -> {
+            for (int i = 0; i < LOOK_UPS_PER_ROUND / LOOK_UPS_AT_ONCE; i++) {
+                long start = System.nanoTime();
+                lookUp.accept(holder);
+                micros.recordValue((System.nanoTime() - start) / 1000);
+            }
+        });
         Duration cpu = holder.process().cpuTime().minus(cpuBefore);
         return new Cost(
                 micros.getMean(),
