@@ -1,0 +1,32 @@
+# The peer gets every doubt
+
+## The problem
+
+Driftwood should beat what a media team would otherwise run: sharp behind HTTP, pulling from nginx. A peer that we set up
+ourselves is easy to beat by accident.
+
+## What it was given
+
+| Question | Choice | Whom it favours |
+|---|---|---|
+| Where the originals are | On the same three machines as Driftwood's. A local one is opened in place | Neither |
+| The cache | The same bytes, kept for the most requested photos from other racks | Neither |
+| Balancing | The node with the fewest open calls. In turn, a closed loop piles up behind the thinnest link | sharp |
+| The result | One copy, no sync, no record of the request | sharp |
+| Driftwood's idle nodes | Paused while sharp runs | Neither |
+| The decoder | sharp's own. Ours skips the detail that a thumbnail drops | Driftwood |
+
+The last row matters: part of any gain is the function's, and not the platform's. So `quality` checks what it costs.
+
+## Tuning
+
+One server on two cores of a busy machine, three photos in four pulled over loopback, two runs of 128 thumbnails:
+
+| Thumbnails a second | | |
+|---|---|---|
+| sharp's defaults, with its cache of operations off | 18.8 | 18.0 |
+| One libvips thread a request, plain Huffman tables, 3 requests at once | 19.0 | 17.1 |
+| The same, with malloc keeping its large blocks | 19.2 | 18.3 |
+| That with 2 at once, and with 4 | 18.6, 18.5 | 18.6, 17.0 |
+
+Decoding is nearly all of it, and nothing here is outside the noise. We kept the third row.
