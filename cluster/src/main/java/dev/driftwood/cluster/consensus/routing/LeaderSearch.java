@@ -16,12 +16,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads one group. A command that is sent to a paused node is in doubt for ever, so a node is not trusted with one
  * until it has itself said that it leads. However many callers are looking, there is one search at a time.
+ *
+ * <p>A node of a large cluster looks for thousands of leaders, and most when it is slow and so doubts its peers. So the
+ * first search asks only the likely leader, and no search asks a node that still owes an answer.
  */
 final class LeaderSearch {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -32,6 +37,9 @@ final class LeaderSearch {
     private final GroupId group;
     private final SharedRounds<NodeId> searches = new SharedRounds<>(this::search);
     private final AtomicReference<@Nullable NodeId> known = new AtomicReference<>();
+
+    private final Set<NodeId> owingAnswers = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isFirstSearch = new AtomicBoolean(true);
 
     /** A leader that a replica named and the map does not. */
     private volatile Set<NodeId> rumoured = Set.of();
@@ -69,11 +77,28 @@ final class LeaderSearch {
         if (lastKnown().isPresent()) {
             return lastKnown();
         }
-        List<NodeId> hosts =
-                host.maps().current().group(group).map(Group::hosts).orElse(founders);
+        Optional<Group> mapped = host.maps().current().group(group);
+        List<NodeId> hosts = mapped.map(Group::hosts).orElse(founders);
+        if (isFirstSearch.getAndSet(false)) {
+            mapped.map(Group::preferredLeader)
+                    .filter(likely -> !host.liveness().isSuspect(likely))
+                    .ifPresent(likely -> poll(Set.of(likely), hosts));
+        }
         var candidates = new HashSet<>(hosts);
         candidates.addAll(rumoured);
-        Poll.of(candidates, node -> ask(node, hosts)).await(_ -> lastKnown().isPresent(), Deadline.after(SEARCH_TIME));
+        return lastKnown().or(() -> poll(candidates, hosts));
+    }
+
+    private Optional<NodeId> poll(Set<NodeId> candidates, List<NodeId> hosts) {
+        List<NodeId> asked = candidates.stream().filter(owingAnswers::add).toList();
+        Poll.of(asked, node -> {
+                    try {
+                        return ask(node, hosts);
+                    } finally {
+                        owingAnswers.remove(node);
+                    }
+                })
+                .await(_ -> lastKnown().isPresent(), Deadline.after(SEARCH_TIME));
         return lastKnown();
     }
 
