@@ -6,14 +6,12 @@ import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.workload.Clients;
-import dev.driftwood.lab.chaos.workload.Clients.Target;
 import dev.driftwood.lab.client.InvocationReply.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /**
  * Sees errands through as a careful client would, and checks what it is told. A plain refusal is the end of an errand.
@@ -43,7 +41,7 @@ final class Customers {
         Deadline deadline = Deadline.after(PATIENCE);
         boolean mayRun = false;
         while (true) {
-            Reply reply = ask(node -> clients.invoke(node, errand.order(), false));
+            Reply reply = balancer.send(node -> clients.invoke(node, errand.order(), false));
             if (reply instanceof Standing standing
                     && (standing.ended() || (standing.state().equals("refused") && !mayRun))) {
                 check(errand, standing);
@@ -68,7 +66,8 @@ final class Customers {
         Deadline deadline = Deadline.after(PATIENCE);
         Reply reply;
         do {
-            reply = ask(node -> clients.get(node, output.write().key()).reply());
+            reply = balancer.send(
+                    node -> clients.get(node, output.write().key()).reply());
         } while (!isDefinite(reply) && deadline.pause(PAUSE));
         if (!reply.equals(new Reply.Found(output.write().version(), output.content(), null, null))) {
             note(output + " was read back as " + reply);
@@ -81,15 +80,6 @@ final class Customers {
 
     List<String> examples() {
         return List.copyOf(examples);
-    }
-
-    private Reply ask(Function<Target, Reply> request) {
-        Target node = balancer.pick();
-        Reply reply = request.apply(node);
-        if (reply instanceof Reply.NeverSent || reply instanceof Reply.Silence) {
-            balancer.avoid(node);
-        }
-        return reply;
     }
 
     private void check(Errand errand, Standing outcome) {

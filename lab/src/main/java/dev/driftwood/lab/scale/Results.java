@@ -7,6 +7,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.LineFile;
+import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.host.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,15 +39,26 @@ public record Results(
                 .reduce(Results::plus)
                 .orElseThrow();
         Json.write(Folders.create(dir).resolve(FILE), sum);
-        List<Path> recorded = parts.stream()
-                .filter(part -> Files.exists(part.resolve(History.EVENTS_FILE)))
-                .toList();
-        if (!recorded.isEmpty()) {
-            try (var history = new LineFile<Event>(dir.resolve(History.EVENTS_FILE))) {
-                recorded.forEach(part -> History.readFrom(part).events().forEach(history::add));
-            }
+        if (Files.exists(parts.getFirst().resolve(History.EVENTS_FILE))) {
+            joinHistories(parts, dir.resolve(History.EVENTS_FILE));
         }
         return sum;
+    }
+
+    /** A history has one audit, which here lasts from the first part's beginning its own to the last one's ending. */
+    private static void joinHistories(List<Path> parts, Path file) {
+        var audit = new Span(Span.NEVER, 0);
+        try (var whole = new LineFile<Event>(file)) {
+            for (Path part : parts) {
+                List<Event> events = History.readFrom(part).events();
+                if (events.isEmpty() || !(events.getLast() instanceof Event.Audited(Span own))) {
+                    throw new LabException(part + " has no audit: its load did not finish");
+                }
+                events.subList(0, events.size() - 1).forEach(whole::add);
+                audit = new Span(Math.min(audit.start(), own.start()), Math.max(audit.end(), own.end()));
+            }
+            whole.add(new Event.Audited(audit));
+        }
     }
 
     public String table() {
