@@ -3,6 +3,7 @@ package dev.driftwood.invocation;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
@@ -29,6 +30,9 @@ import java.util.Optional;
 public final class Invocations {
     /** What a waiting client costs, beyond its arguments. */
     private static final int WAITER_BYTES = 8 * 1024;
+
+    /** Arguments wait on the heap, as text, in the request, and in the record that home sends back. */
+    private static final long ARGUMENT_WEIGHT = 4L * Supervisor.HEAP_WEIGHT;
 
     /** Only the send that was accepted is told of the ending. One that joined it has to ask, so it asks sooner. */
     private static final Duration FIRST_ASK_WHEN_JOINED = Duration.ofMillis(10);
@@ -74,8 +78,8 @@ public final class Invocations {
             return new InvocationReply.Refused(
                     Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first");
         }
-        Optional<Budget.Lease> lease =
-                memory.tryTake(WAITER_BYTES + 4L * request.arguments().length());
+        Optional<Budget.Lease> lease = memory.tryTake(
+                WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length());
         if (lease.isEmpty()) {
             return overloaded();
         }

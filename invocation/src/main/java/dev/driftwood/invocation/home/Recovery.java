@@ -11,6 +11,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ public final class Recovery {
     /** Leaves room, within the promised 30 seconds, for closing and for settling the last write. */
     static final Duration TIME_LIMIT = Duration.ofSeconds(22);
 
+    /** Those steps take longer while the node lags, and so does telling the client. So they begin this much sooner. */
+    private static final int LAGS_TO_CLOSE = 80;
+
+    private static final Duration LEAST_TIME_LIMIT = Duration.ofSeconds(18);
+
     static final int MAX_ATTEMPTS = 5;
     static final Duration PERIOD = Duration.ofMinutes(10);
 
@@ -50,6 +56,9 @@ public final class Recovery {
     public interface Runner {
         /** Whether there is room for another attempt now. If so, it is counted as started. */
         boolean admitRetry();
+
+        /** How long messages now wait for a thread. */
+        Duration lag();
 
         /** Starts an attempt that first replays the history in the verdict. */
         void start(Verdict granted);
@@ -117,7 +126,8 @@ public final class Recovery {
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
             commitAges();
-            state.unfinished().forEach(this::consider);
+            Duration limit = timeLimit();
+            state.unfinished().forEach(entry -> consider(entry, limit));
         }
     }
 
@@ -142,7 +152,7 @@ public final class Recovery {
         watches = current;
     }
 
-    private void consider(Entry entry) {
+    private void consider(Entry entry, Duration limit) {
         Watch watch = Objects.requireNonNull(watches.get(entry.getSequence()));
         if (watch.isBeingHandled) {
             return;
@@ -158,8 +168,8 @@ public final class Recovery {
                     watch,
                     entry,
                     () -> node.closing().giveUp(number, entry.getClosing()).ifPresent(node.announce()));
-        } else if (watch.age().compareTo(TIME_LIMIT) >= 0) {
-            String why = "it could not be finished within " + TIME_LIMIT.toSeconds()
+        } else if (watch.age().compareTo(limit) >= 0) {
+            String why = "it could not be finished within " + limit.toSeconds()
                     + " s: an object that it reads is unreachable, or the cluster is overloaded";
             handle(watch, entry, () -> giveUp(number, entry, "timed_out", why));
         } else if (isQuiet && attempts >= MAX_ATTEMPTS) {
@@ -170,6 +180,11 @@ public final class Recovery {
             watch.wasEvicted = false;
             handle(watch, entry, () -> retry(number, entry, excused));
         }
+    }
+
+    private Duration timeLimit() {
+        return Collections.max(
+                List.of(LEAST_TIME_LIMIT, TIME_LIMIT.minus(node.runner().lag().multipliedBy(LAGS_TO_CLOSE))));
     }
 
     private void retry(InvocationNumber number, Entry entry, int excused) throws HomeUnreachable {

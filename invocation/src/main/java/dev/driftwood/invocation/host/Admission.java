@@ -3,6 +3,7 @@ package dev.driftwood.invocation.host;
 import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
+import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.Counter;
@@ -21,11 +22,11 @@ import java.util.function.LongSupplier;
  * {@link Turnstile} paces. Thread-safe.
  *
  * <p>A burst may build a long queue, since that drains by itself and refusing it would help nobody. A queue that
- * <em>stands</em> means overload: from then on it is held short, so that what is accepted is also on time. The heaviest
+ * overflows or <em>stands</em> means overload: from then on it is held short, so that what is accepted is also on time. The heaviest
  * flow is refused at the shortest queue, which leaves the queue below the point where lighter flows are refused.
  */
 public final class Admission {
-    private static final Duration BURST_QUEUE = Duration.ofMillis(2500);
+    private static final Duration BURST_QUEUE = Duration.ofMillis(1200);
     private static final Duration HEAVIEST_FLOWS_QUEUE = Duration.ofMillis(250);
     private static final Duration LIGHTEST_FLOWS_QUEUE = Duration.ofMillis(600);
     private static final Duration STANDING = Duration.ofSeconds(1);
@@ -119,7 +120,9 @@ public final class Admission {
         if (!hasRoom()) {
             return refuse(hasMemory.getAsBoolean() ? "workers" : "memory");
         }
-        if (!(follows ? admits(cores.waitFor(true), 1) : hasWorkersFor(flow, habits.startsShort(code)))) {
+        if (!(follows
+                ? admits(cores.waitFor(true), Duration.ZERO, 1)
+                : hasWorkersFor(flow, habits.startsShort(code)))) {
             return refuse("workers");
         }
         return passes(request.getId(), flow.name()) || refuse("pace");
@@ -140,22 +143,31 @@ public final class Admission {
     }
 
     private boolean hasWorkersFor(Demand.Standing flow, boolean startsShort) {
-        Duration seen = Collections.max(List.of(flow.queueing(), cores.waitFor(startsShort)));
-        return admits(seen, flow.weight()) && fitsUnseen(flow.legCpu(), FULL_QUEUE.minus(seen));
+        // A queue drains only if nobody else feeds it. While this node's own has not drained, others will not have.
+        Duration own = cores.waitFor(new Forecast(0, flow.legCpu().toNanos()).isShort());
+        Duration undrained =
+                flow.quoted().filter(quoted -> quoted.compareTo(own) < 0).orElse(own);
+        return admits(
+                Collections.max(List.of(flow.queueing(), undrained, cores.waitFor(startsShort))),
+                flow.legCpu(),
+                flow.weight());
     }
 
-    /** Keeps a burst from all slipping in before any of it shows in a queue. */
-    private synchronized boolean fitsUnseen(Duration cpu, Duration room) {
+    private synchronized boolean admits(Duration queue, Duration cpu, double weight) {
         long now = nanoTime.getAsLong();
         unseenCpuNanos *= Math.exp((double) (unseenAt - now) / UNSEEN_NANOS);
         unseenAt = now;
-        boolean fits = unseenCpuNanos / cores.count() < (double) room.toNanos();
-        unseenCpuNanos += fits ? (double) cpu.toNanos() : 0;
-        return fits;
+        // This keeps a burst from all slipping in before any of it shows in a queue.
+        Duration withUnseen = queue.plusNanos((long) (unseenCpuNanos / cores.count()));
+        boolean admits = withUnseen.compareTo(isShedding(queue, now) ? longestWhileShedding(weight) : BURST_QUEUE) < 0;
+        if (!admits) {
+            sheddingUntil = now + STANDING.toNanos();
+        }
+        unseenCpuNanos += admits ? (double) cpu.toNanos() : 0;
+        return admits;
     }
 
-    private synchronized boolean admits(Duration queue, double weight) {
-        long now = nanoTime.getAsLong();
+    private boolean isShedding(Duration queue, long now) {
         if (queue.compareTo(LIGHTEST_FLOWS_QUEUE) > 0) {
             if (now - lastLongAt > STANDING.toNanos() / 2) {
                 longSince = now;
@@ -165,15 +177,12 @@ public final class Admission {
                 sheddingUntil = now + STANDING.toNanos();
             }
         }
-        if (now - sheddingUntil >= 0) {
-            return queue.compareTo(BURST_QUEUE) < 0;
-        }
+        return now - sheddingUntil < 0;
+    }
+
+    private static Duration longestWhileShedding(double weight) {
         double spread =
                 (double) LIGHTEST_FLOWS_QUEUE.minus(HEAVIEST_FLOWS_QUEUE).toNanos();
-        boolean admits = queue.compareTo(LIGHTEST_FLOWS_QUEUE.minusNanos((long) (spread * weight))) < 0;
-        if (!admits) {
-            sheddingUntil = now + STANDING.toNanos();
-        }
-        return admits;
+        return LIGHTEST_FLOWS_QUEUE.minusNanos((long) (spread * weight));
     }
 }

@@ -75,6 +75,7 @@ public final class Host implements Recovery.Runner {
         return admission.admitQuestion();
     }
 
+    @Override
     public Duration lag() {
         return admission.lag();
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,6 +18,8 @@ public final class Demand {
 
     /** About three reads a second through this one node. */
     private static final double HOT_READS = 8;
+
+    private static final Duration QUOTE_LIFE = Duration.ofSeconds(1);
 
     private static final int MAX_TRACKED = 4096;
 
@@ -32,10 +35,13 @@ public final class Demand {
         double legs;
 
         long queuedUntil;
+        long quotedNanos;
+        long quotedAt;
 
         Flow(String name, long now) {
             this.name = name;
             queuedUntil = now;
+            quotedAt = now - QUOTE_LIFE.toNanos();
         }
 
         void fade(double kept) {
@@ -46,9 +52,10 @@ public final class Demand {
 
     /**
      * @param queueing what the flow's last leg was quoted, less the time since
+     * @param quoted the same with no time taken off, if that is recent
      * @param weight its recent work, as a share of the heaviest flow's
      */
-    public record Standing(String name, Duration queueing, Duration legCpu, double weight) {}
+    public record Standing(String name, Duration queueing, Optional<Duration> quoted, Duration legCpu, double weight) {}
 
     public Demand(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -68,6 +75,10 @@ public final class Demand {
 
         // A short leg jumps the queue, so it says nothing about the queue that the flow's long legs have met.
         flow.queuedUntil = leg.isShort() ? Math.max(flow.queuedUntil, now + queueingNanos) : now + queueingNanos;
+        if (!leg.isShort()) {
+            flow.quotedNanos = queueingNanos;
+            flow.quotedAt = now;
+        }
     }
 
     /** How many runs a copy of the object would be expected to serve here: as many as have just asked, if it is hot. */
@@ -91,6 +102,7 @@ public final class Demand {
         return new Standing(
                 flow.name,
                 Duration.ofNanos(Math.max(0, flow.queuedUntil - now)),
+                Optional.of(Duration.ofNanos(flow.quotedNanos)).filter(_ -> now - flow.quotedAt < QUOTE_LIFE.toNanos()),
                 Duration.ofNanos(flow.legs > 0 ? (long) (flow.cpuNanos / flow.legs) : 0),
                 flow.cpuNanos / heaviest);
     }

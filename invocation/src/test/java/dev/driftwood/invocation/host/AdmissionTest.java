@@ -19,14 +19,15 @@ class AdmissionTest {
 
     private long now;
     private int objects;
+    private Duration ownQueue = Duration.ZERO;
     private final Demand demand = new Demand(() -> now);
     private final Turnstile turnstile = new Turnstile(2, () -> Duration.ZERO, new SimpleMeterRegistry());
     private final Admission admission = new Admission(
-            new IdleCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
+            new TwoCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
 
     @Test
     void aBurstIsAdmittedThoughItsQueueIsLong() {
-        quoted("photos/" + objects++, 1500);
+        quoted("photos/" + objects++, 1000);
         assertThat(admits("photos/any")).isTrue();
     }
 
@@ -46,7 +47,19 @@ class AdmissionTest {
         assertThat(admits("photos/any")).isTrue();
 
         now += Duration.ofSeconds(2).toNanos();
-        quoted("photos/" + objects++, 1500);
+        quoted("photos/" + objects++, 1000);
+        assertThat(admits("photos/any")).isTrue();
+    }
+
+    @Test
+    void aQuoteDoesNotFadeWhileThisNodesOwnQueueStillStands() {
+        overload();
+        ownQueue = Duration.ofMillis(900);
+        for (int i = 0; i < 10; i++) {
+            now += Duration.ofMillis(500).toNanos();
+            assertThat(admits("photos/any")).isFalse();
+        }
+        ownQueue = Duration.ofMillis(100);
         assertThat(admits("photos/any")).isTrue();
     }
 
@@ -70,7 +83,7 @@ class AdmissionTest {
     private void overload() {
         for (int i = 0; i < 15; i++) {
             now += Duration.ofMillis(100).toNanos();
-            quoted("photos/" + objects++, 1500);
+            quoted("photos/" + objects++, 1000);
             var _ = admits("photos/any");
         }
     }
@@ -84,10 +97,10 @@ class AdmissionTest {
         return admit("{\"source\": \"" + key + "\"}");
     }
 
-    private static final class IdleCores implements Admission.Cores {
+    private final class TwoCores implements Admission.Cores {
         @Override
         public Duration waitFor(boolean isShort) {
-            return Duration.ZERO;
+            return isShort ? Duration.ZERO : ownQueue;
         }
 
         @Override

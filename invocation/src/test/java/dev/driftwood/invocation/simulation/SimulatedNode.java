@@ -146,6 +146,11 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     @Override
+    public Duration lag() {
+        return Duration.ZERO;
+    }
+
+    @Override
     public boolean admitRetry() {
         return true;
     }
