@@ -74,7 +74,14 @@ public final class Rig {
             Cores ofNodes = spec.cores() == null ? all : all.without(spare);
             Corpus corpus = makeCorpus(plan);
             ofNodes.pinThisProcess();
-            var rig = new Rig(plan, lab, lab.describe().clients(), ofNodes.count(), corpus);
+            var rig = new Rig(
+                    plan,
+                    lab,
+                    lab.describe().clients().stream()
+                            .map(node -> DriftwoodClient.withOwnConnections(node.url(), node.token()))
+                            .toList(),
+                    ofNodes.count(),
+                    corpus);
             (spare.count() > 0 ? spare : all).pinThisProcess();
 
             plan.progress().accept("starting " + lab.nodes().size() + " nodes on " + ofNodes.count() + " cores");
