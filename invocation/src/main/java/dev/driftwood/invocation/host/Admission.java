@@ -125,7 +125,9 @@ public final class Admission {
                 : hasWorkersFor(flow, habits.startsShort(code)))) {
             return refuse("workers");
         }
-        return passes(request.getId(), flow.name()) || refuse("pace");
+        // Followers read nothing, so no object is hot for them. They must not share a line with the rest of their
+        // function.
+        return passes(request.getId(), follows ? "followers of " + code : flow.name()) || refuse("pace");
     }
 
     private boolean refuse(String shortOf) {

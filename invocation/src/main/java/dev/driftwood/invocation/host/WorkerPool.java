@@ -10,8 +10,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -61,6 +63,7 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
         final long expectedNanos;
         final Supplier<Step> guest;
         final CompletableFuture<Step> next = new CompletableFuture<>();
+        final long queuedAt = System.nanoTime();
         long startedAt;
 
         Turn(Lane lane, long dueAt, long expectedNanos, Supplier<Step> guest) {
@@ -119,7 +122,10 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
         long now = System.nanoTime();
         if (isShort) {
             boolean isJammed = shortLane.running.size() >= shortLane.maxRunning;
-            return timeFor(shortLane.waitingNanos + (isJammed ? shortLane.runningNanos(now) : 0));
+            Duration forecast = timeFor(shortLane.waitingNanos + (isJammed ? shortLane.runningNanos(now) : 0));
+            // Older functions go first, so their later turns will jump this queue, and no forecast includes those.
+            Duration seen = shortLane.longestWait(now);
+            return seen.compareTo(forecast) > 0 ? seen : forecast;
         }
         int overstayers = shortLane.running.size() - shortLane.withinSlice(now);
         if (longLane.running.size() + longLane.waiting.size() + overstayers < cores * share.value()) {
@@ -165,6 +171,7 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
         final int maxRunning;
         final long tenureNanos;
         final PriorityQueue<Turn> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.dueAt - b.dueAt));
+        final SequencedSet<Turn> waitingByArrival = new LinkedHashSet<>();
         final List<Turn> running = new ArrayList<>();
         long waitingNanos;
 
@@ -175,6 +182,7 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
 
         void add(Turn turn) {
             waiting.add(turn);
+            waitingByArrival.add(turn);
             waitingNanos += turn.expectedNanos;
         }
 
@@ -190,6 +198,7 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
                 return null;
             }
             Turn turn = waiting.remove();
+            waitingByArrival.remove(turn);
             waitingNanos -= turn.expectedNanos;
             turn.startedAt = now;
             running.add(turn);
@@ -230,6 +239,10 @@ public final class WorkerPool implements Workers, Admission.Cores, Stalls {
                 count += now - turn.startedAt < keepsItsPlace ? 1 : 0;
             }
             return count;
+        }
+
+        Duration longestWait(long now) {
+            return Duration.ofNanos(waitingByArrival.isEmpty() ? 0 : now - waitingByArrival.getFirst().queuedAt);
         }
 
         int withinSlice(long now) {
