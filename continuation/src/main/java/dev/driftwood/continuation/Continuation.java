@@ -17,6 +17,11 @@ public interface Continuation extends AutoCloseable {
     /** About what {@link #encodedBytes} would say, without reading a large heap. */
     long estimatedBytes();
 
+    /** Cheaper still, and good only for showing: it may overlook pages that have changed in few places. */
+    default long roughBytes() {
+        return estimatedBytes();
+    }
+
     /** The exact size of the encoded form. */
     int encodedBytes();
 

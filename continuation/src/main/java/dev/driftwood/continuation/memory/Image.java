@@ -13,6 +13,9 @@ import java.util.List;
 public final class Image {
     private static final MemorySegment ZEROS = Arena.global().allocate(PAGE_BYTES, PAGE_BYTES);
 
+    /** Two cache lines. */
+    private static final int GLANCE_BYTES = 128;
+
     private final MemorySegment[] pages;
 
     public Image(List<ImageSegment> segments) {
@@ -50,6 +53,10 @@ public final class Image {
 
     boolean matches(MemorySegment memory, long page) {
         return MemorySegment.mismatch(memory, page, page + PAGE_BYTES, at(page), 0, PAGE_BYTES) < 0;
+    }
+
+    boolean beginsAlike(MemorySegment memory, long page) {
+        return MemorySegment.mismatch(memory, page, page + GLANCE_BYTES, at(page), 0, GLANCE_BYTES) < 0;
     }
 
     void restore(MemorySegment memory, long page) {

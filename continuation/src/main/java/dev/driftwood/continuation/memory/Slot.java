@@ -100,6 +100,17 @@ public final class Slot implements AutoCloseable {
         return changed;
     }
 
+    /** The bytes of those candidates whose first words differ. */
+    public long changedAtAGlance(List<Range> candidates) {
+        long changed = 0;
+        for (Range candidate : candidates) {
+            for (long page = candidate.start(); page < candidate.end(); page += PAGE_BYTES) {
+                changed += image.beginsAlike(bytes, page) ? 0 : PAGE_BYTES;
+            }
+        }
+        return changed;
+    }
+
     /** Fills a range with zeros, giving the memory of a large one back. */
     public void zero(Range range) {
         var cold = new Range(roundUp(Math.max(range.start(), warmEnd)), range.end() & -KERNEL_PAGE_BYTES);

@@ -47,6 +47,14 @@ final class Capture {
         return Math.max(0, pageBytes) + ownedBytes;
     }
 
+    long roughBytes() {
+        if (value != null || Range.totalLength(candidates) > EXACT_ESTIMATE_BYTES) {
+            return estimatedBytes();
+        }
+        long pageBytes = run.sandbox.slot.changedAtAGlance(candidates) - run.environment.mappedBytes();
+        return Math.max(0, pageBytes) + run.environment.ownedBytes() + run.stack.length;
+    }
+
     int encodedBytes() {
         return EncodedContinuation.sizeOf(value());
     }

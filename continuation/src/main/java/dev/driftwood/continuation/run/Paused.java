@@ -41,6 +41,11 @@ final class Paused implements Continuation {
     }
 
     @Override
+    public long roughBytes() {
+        return capture().roughBytes();
+    }
+
+    @Override
     public int encodedBytes() {
         return capture().encodedBytes();
     }

@@ -519,7 +519,7 @@ components:
         key: {type: string}
         node: {type: string, description: Where the function resumed}
         placement: {enum: [local, ship, pull]}
-        continuation_bytes: {type: integer, description: "Exact if it was shipped, an estimate if it pulled instead, and otherwise 0"}
+        continuation_bytes: {type: integer, description: "Exact if it was shipped, and otherwise an estimate"}
         at_micros: {type: integer, description: "When it resumed, since the attempt began"}
 
     Activity:

@@ -127,6 +127,11 @@ final class Parked implements Continuation {
     }
 
     @Override
+    public long roughBytes() {
+        return either(Continuation::roughBytes, spill -> (long) spill.bytes());
+    }
+
+    @Override
     public int encodedBytes() {
         return either(Continuation::encodedBytes, SpillFolder.Spill::bytes);
     }

@@ -161,7 +161,7 @@ public final class Journey {
                     .setKey(leg.key().substring(0, Math.min(leg.key().length(), MAX_KEY_CHARS)))
                     .setNode(here.node())
                     .setPlacement(placement)
-                    .setContinuationBytes(shipped ? arrivedBytes : pulled ? rest.estimatedBytes() : 0)
+                    .setContinuationBytes(shipped ? arrivedBytes : rest.roughBytes())
                     .setAtMicros(elapsedMicros())
                     .build());
         }
