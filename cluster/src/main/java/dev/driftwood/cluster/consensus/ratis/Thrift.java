@@ -20,7 +20,7 @@ public final class Thrift {
 
     private static final Duration STEP = Duration.ofMillis(5);
     private static final Duration NEGLIGIBLE = Duration.ofMillis(1);
-    private static final double BUSY_ABOVE = Boolean.getBoolean("driftwood.noThrift") ? Double.MAX_VALUE : 0.7;
+    private static final double BUSY_ABOVE = 0.7;
     private static final double FULL_ABOVE = 0.9;
 
     private record Sample(long nanoTime, long cpuNanos, Duration gap) {}

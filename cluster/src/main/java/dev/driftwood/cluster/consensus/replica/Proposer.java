@@ -33,8 +33,6 @@ final class Proposer {
 
     private static final int WORTH_AN_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES / 4;
 
-    private static final boolean SHARES_ENTRIES = !Boolean.getBoolean("driftwood.loneCommands");
-
     @FunctionalInterface
     interface Log {
         /** Does not block. It fails with {@link NotApplied} if the entry will never be in a log. */
@@ -171,9 +169,7 @@ final class Proposer {
     private synchronized List<Waiting> takeEntry() {
         var entry = new ArrayList<Waiting>();
         long bytes = 0;
-        while (!queue.isEmpty()
-                && (entry.isEmpty()
-                        || (SHARES_ENTRIES && bytes + queue.element().bytes() <= Groups.MAX_COMMAND_BYTES))) {
+        while (!queue.isEmpty() && (entry.isEmpty() || bytes + queue.element().bytes() <= Groups.MAX_COMMAND_BYTES)) {
             bytes += queue.element().bytes();
             entry.add(queue.remove());
         }
