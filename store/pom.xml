@@ -13,6 +13,7 @@
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
     <dependency><groupId>org.awaitility</groupId><artifactId>awaitility</artifactId></dependency>
+    <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
   </dependencies>
 
   <build>

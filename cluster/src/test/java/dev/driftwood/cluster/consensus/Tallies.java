@@ -5,7 +5,7 @@ import dev.driftwood.cluster.map.KeyHash;
 
 /** A machine with a count for each key, which commands raise. It fails if it is asked about a key that is not its own. */
 final class Tallies implements Machine {
-    static final MachineId ID = new MachineId(10);
+    static final MachineId ID = new MachineId(11);
 
     @Override
     public MachineId id() {
