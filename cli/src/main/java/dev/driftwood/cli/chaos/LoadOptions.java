@@ -2,6 +2,7 @@ package dev.driftwood.cli.chaos;
 
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.chaos.Recording;
+import dev.driftwood.lab.chaos.workload.Traffic;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -21,6 +22,9 @@ final class LoadOptions {
     @Option(names = "--minutes", paramLabel = "N", description = "How long it lasts. Default: ${DEFAULT-VALUE}.")
     double minutes = 5;
 
+    @Option(names = "--traffic", paramLabel = "KIND", description = "mixed, which is the default, or throngs.")
+    Traffic traffic = Traffic.MIXED;
+
     @Option(names = "--rate", paramLabel = "N", description = "New clients a second. Default: ${DEFAULT-VALUE}.")
     double rate = 60;
 
@@ -32,7 +36,8 @@ final class LoadOptions {
         String name = "seed-" + seed + "-" + System.currentTimeMillis() / 1000;
         Path folder = dir != null ? dir : Checkout.root().resolve("build/chaos").resolve(name);
         say("seed " + seed + ", recording in " + folder);
-        return new Recording(folder, seed, Duration.ofMillis((long) (minutes * 60_000)), rate, LoadOptions::say);
+        return new Recording(
+                folder, seed, Duration.ofMillis((long) (minutes * 60_000)), traffic, rate, LoadOptions::say);
     }
 
     private static void say(String news) {

@@ -76,7 +76,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
                 over.set(true);
             }
         };
-        Runnable load = () -> workload.run(recording.perSecond(), over::get);
+        Runnable load = () -> workload.run(recording.traffic(), recording.perSecond(), over::get);
         Runnable supervisor = () -> {
             while (!over.get()) {
                 stage.supervise();

@@ -8,6 +8,7 @@ import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.LineFile;
 import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.workload.Clients;
+import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.client.ClusterFile;
 import dev.driftwood.lab.client.DriftwoodClient;
@@ -26,7 +27,8 @@ import java.util.function.Consumer;
  * @param dir where the history goes
  * @param perSecond new clients, on average
  */
-public record Recording(Path dir, long seed, Duration length, double perSecond, Consumer<String> progress) {
+public record Recording(
+        Path dir, long seed, Duration length, Traffic traffic, double perSecond, Consumer<String> progress) {
     private static final int MEDIA_OBJECTS = 12;
     private static final long MEDIA_MEDIAN_BYTES = 256 << 10;
     private static final Duration SETTLING = Duration.ofMinutes(5);
@@ -49,7 +51,7 @@ public record Recording(Path dir, long seed, Duration length, double perSecond, 
             }
             Workload workload = prepare(clients);
             progress.accept("the load has begun");
-            workload.run(perSecond, Deadline.after(length)::hasPassed);
+            workload.run(traffic, perSecond, Deadline.after(length)::hasPassed);
             progress.accept("the load has ended; waiting for the cluster to settle");
             Deadline patience = Deadline.after(SETTLING);
             while (!nodes.stream().allMatch(Recording::isSettled)) {

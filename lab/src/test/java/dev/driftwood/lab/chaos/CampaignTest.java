@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
+import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +33,7 @@ class CampaignTest {
         // No node lives long enough to repay the optimizing compiler.
         ClusterSpec spec =
                 Campaign.cluster(4, 1).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
-        var recording = new Recording(dir, SEED, LENGTH, CLIENTS_PER_SECOND, System.out::println);
+        var recording = new Recording(dir, SEED, LENGTH, Traffic.MIXED, CLIENTS_PER_SECOND, System.out::println);
 
         Report report = new Campaign(recording, spec, KINDS).run();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
+import dev.driftwood.lab.chaos.workload.Traffic;
 import dev.driftwood.lab.cluster.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,8 @@ class SplitCampaignTest {
         ClusterSpec spec =
                 Campaign.cluster(3, 1).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
         List<String> progress = new CopyOnWriteArrayList<>();
-        var recording = new Recording(dir, SEED, Duration.ofSeconds(1), CLIENTS_PER_SECOND, progress::add);
+        var recording =
+                new Recording(dir, SEED, Duration.ofSeconds(1), Traffic.MIXED, CLIENTS_PER_SECOND, progress::add);
 
         Report report = new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run();
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ import java.util.regex.Pattern;
 /** The nodes that clients know. Each method sends one request, and records it with its reply. */
 public final class Clients {
     private static final Pattern LISTED = Pattern.compile("<Key>([^<]*)</Key>.*?<Size>(\\d+)</Size>");
+    private static final Pattern NEXT_PAGE = Pattern.compile("(?s).*<NextContinuationToken>([^<]*)<.*");
     private static final Pattern ERROR_CODE = Pattern.compile("(?s).*<Code>(.*)</Code>.*<Message>(.*)</Message>.*");
 
     private final Consumer<Event> history;
@@ -72,6 +74,13 @@ public final class Clients {
         return call(node, request, () -> saved(node.http().put(key, body, headers)));
     }
 
+    /** Writes only if the object is still as it was fetched, or else is absent. */
+    Reply replace(Target node, String key, byte[] body, Fetched old) {
+        return old.reply() instanceof Reply.Found found && old.etag().isPresent()
+                ? put(node, key, body, found.version(), "If-Match", old.etag().get())
+                : put(node, key, body, Request.IF_ABSENT, "If-None-Match", "*");
+    }
+
     Reply delete(Target node, String key) {
         return call(node, new Request.Delete(key), () -> saved(node.http().delete(key)));
     }
@@ -101,23 +110,41 @@ public final class Clients {
     }
 
     Reply list(Target node, String prefix) {
+        return list(node, prefix, "", (_, last) -> "&start-after=" + last.substring(last.indexOf('/') + 1));
+    }
+
+    Reply listInPages(Target node, String prefix, int pageKeys) {
+        return list(
+                node,
+                prefix,
+                "&max-keys=" + pageKeys,
+                (page, _) -> "&continuation-token="
+                        + DriftwoodClient.escape(NEXT_PAGE.matcher(page).replaceFirst("$1")));
+    }
+
+    /** @param next the parameter that asks for the page after this one, given its text and its last key */
+    private Reply list(Target node, String prefix, String options, BinaryOperator<String> next) {
         String bucket = prefix.substring(0, prefix.indexOf('/'));
-        String target = "/" + bucket + "?list-type=2&prefix=" + prefix.substring(bucket.length() + 1);
+        String target = "/" + bucket + "?list-type=2&prefix=" + prefix.substring(bucket.length() + 1) + options;
         return call(node, new Request.Listing(prefix), () -> {
             var sizes = new TreeMap<String, Long>();
+            String after = "";
             while (true) {
-                String after =
-                        sizes.isEmpty() ? "" : "&start-after=" + sizes.lastKey().substring(bucket.length() + 1);
                 Response page = node.http().send("GET", target + after);
                 if (!page.ok()) {
                     return problem(page);
                 }
-                LISTED.matcher(page.text())
-                        .results()
-                        .forEach(entry -> sizes.put(bucket + "/" + entry.group(1), Long.valueOf(entry.group(2))));
+                LISTED.matcher(page.text()).results().forEach(entry -> {
+                    String key = bucket + "/" + entry.group(1);
+                    if (sizes.ceilingKey(key) != null) {
+                        throw new LabException("it listed " + key + " after " + sizes.lastKey());
+                    }
+                    sizes.put(key, Long.valueOf(entry.group(2)));
+                });
                 if (!page.text().contains("<IsTruncated>true")) {
                     return new Reply.Listed(Map.copyOf(sizes));
                 }
+                after = next.apply(page.text(), sizes.isEmpty() ? prefix : sizes.lastKey());
             }
         });
     }

@@ -29,6 +29,16 @@ record Invoker(Clients clients, RandomGenerator random) {
         }
     }
 
+    /** Sends once and waits. It resends only if that brings no outcome. */
+    void await(Target gateway, Order order) {
+        Reply reply = clients.invoke(gateway, order, false);
+        if (!(reply instanceof Standing standing && standing.ended())) {
+            follow(order, reply);
+        } else if (random.nextInt(4) == 0) {
+            clients.find(clients.any(random), order.id());
+        }
+    }
+
     /** Sends two requests under one key through two nodes at once. If they differ, only one may run. */
     void race(Order one, Order other) {
         var sends = List.of(Map.entry(one, clients.any(random)), Map.entry(other, clients.any(random)));
@@ -64,7 +74,7 @@ record Invoker(Clients clients, RandomGenerator random) {
     }
 
     /** A client that hangs up, often while the function runs. */
-    private Target impatient() {
+    Target impatient() {
         long millis = (long) Math.pow(LONGEST_IMPATIENT_WAIT_MILLIS, random.nextDouble());
         return clients.any(random).withTimeout(Duration.ofMillis(millis));
     }

@@ -71,6 +71,20 @@ final class Scripts {
         return finish();
     }
 
+    Script swapping(String key) {
+        read(key);
+        write(Action.SWAP, key);
+        return finish();
+    }
+
+    /** Costly enough that a node would share the work, up to the write, among all who send it. */
+    Script studyingThenSwapping(String key) {
+        steps.addAll(studying(key).steps());
+        write(Action.SWAP, key);
+        read(key);
+        return new Script(author, List.copyOf(steps), 0);
+    }
+
     private void readSeveral() {
         for (int left = random.nextInt(1, 5); left > 0; left--) {
             read(keys.recent(random).any(random));

@@ -37,8 +37,7 @@ final class Shipped {
         this.references = new References(corpus);
     }
 
-    Order append(String id, Keys keys, RandomGenerator random) {
-        String log = keys.log(random);
+    Order append(String id, String log, RandomGenerator random) {
         Value value = Value.of(id, 0, Scripts.drawLineSize(random));
         String line = new String(value.bytes(), US_ASCII).stripTrailing();
         var step = new Step(Action.APPEND, List.of(log), value.label());

@@ -99,7 +99,7 @@ public final class Workload {
     }
 
     /** Sends so many clients a second on average until {@code over}, and returns once the last has left. */
-    public void run(double perSecond, BooleanSupplier over) {
+    public void run(Traffic traffic, double perSecond, BooleanSupplier over) {
         var random = new SplittableRandom(seed);
         var room = new Semaphore(MOST_CLIENTS);
         double calmRate = perSecond * BURST_EVERY / (BURST_EVERY - 1 + BURST_SIZE);
@@ -116,7 +116,10 @@ public final class Workload {
             SplittableRandom own = random.split();
             if (room.tryAcquire()) {
                 begin(() -> {
-                    runErrand(name, current, own);
+                    switch (traffic) {
+                        case MIXED -> runErrand(name, current, own);
+                        case THRONGS -> new Throngs(clients, shipped, this::newId, name, current, own).run();
+                    }
                     room.release();
                 });
             }
@@ -173,7 +176,7 @@ public final class Workload {
         } else if (percentile < 35) {
             invoker.race(probe(newId(name), name, keys, random), probe(name, name + "+rival", keys, random));
         } else if (percentile < 47) {
-            invoker.send(shipped.append(newId(name), keys, random));
+            invoker.send(shipped.append(newId(name), keys.log(random), random));
         } else if (percentile < 51) {
             invoker.send(shipped.sample(newId(name), keys, random));
         } else if (percentile < 54) {
@@ -218,17 +221,7 @@ public final class Workload {
     private void swap(String name, String key, RandomGenerator random) {
         Fetched old = clients.get(clients.any(random), key);
         byte[] value = drawValue(name, random);
-        if (old.reply() instanceof Reply.Found found && old.etag().isPresent()) {
-            clients.put(
-                    clients.any(random),
-                    key,
-                    value,
-                    found.version(),
-                    "If-Match",
-                    old.etag().get());
-        } else {
-            clients.put(clients.any(random), key, value, Request.IF_ABSENT, "If-None-Match", "*");
-        }
+        clients.replace(clients.any(random), key, value, old);
     }
 
     private String newId(String name) {

@@ -1,0 +1,9 @@
+package dev.driftwood.lab.chaos.workload;
+
+/** Which errands the clients run. Something new gets a traffic of its own, so that a seed goes on meaning the same run. */
+public enum Traffic {
+    /** Clients on their own, many of whom resend. That keeps gateways from starting functions before acceptance. */
+    MIXED,
+    /** Clients that wait and seldom resend, and throngs that do the same thing at the same moment. */
+    THRONGS
+}
