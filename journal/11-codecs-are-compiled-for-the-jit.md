@@ -43,7 +43,7 @@ against 30 to 41 s before.
 
 **Choice.** No inlining or unrolling, for all codecs. It costs Opus a quarter of its peak speed, and did nothing for H.264,
 whose first run still takes 1.6 to 3.9 s. An engine that compiles ahead of time does its own inlining, and may want this
-measured again.
+measured again. [Journal 39](39-a-thumbnail-skips-what-it-does-not-need.md) does, and allows some.
 
 H.264's warm-up also sets how far `preview` will decode from a keyframe. As the first call on two busy cores, 45 frames of
 1080p at 16 Mbit/s took 8.3 to 8.9 s, against 1.9 s warm. So its budget is 29 such frames: 6.8 to 8.1 s cold, and 1.3 s

@@ -21,7 +21,8 @@ Both engines gave the same bytes for each. We expected native code to be much fa
 `bench capture` put its thumbnail at 1.65 times C, and the JVM engine's at 1.48, 1.76 and 1.86 in three runs. On a
 quieter core another photo gave 1.51 against 1.94. The goal of 1.35 is missed. Both are scalar and check every access.
 Guard pages were not tried, since they need a signal handler beside the JVM's. The whole gain that we can show is that
-there is no warm-up.
+there is no warm-up. [Journal 39](39-a-thumbnail-skips-what-it-does-not-need.md) closes the gap, and
+[41](41-first-calls-and-many-functions.md) compares the engines with many functions.
 
 ## Choices inside it
 

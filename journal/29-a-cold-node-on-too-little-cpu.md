@@ -41,4 +41,5 @@ Two things were measured apart from the campaign, on three new nodes serving 450
 
 ## What is left
 
+[Journal 37](37-who-gets-the-optimising-compiler.md) measures the compilers and the cache again.
 Make a client's repeated question cheaper, since that is most of the load, and measure on two quiet cores.

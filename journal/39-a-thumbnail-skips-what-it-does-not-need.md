@@ -47,6 +47,13 @@ It agrees with the old thumbnail to 50 dB. Progressive, arithmetic and unusual f
 - `preview` does not deblock a frame that it shrinks twofold. In all, it went from 111 to 88 ms, and to 63 on a quiet core.
 - Converting a float with one comparison instead of three gained MP3 nothing that we could measure.
 
+In a saturated cluster on a quiet machine, `bench media --rows guest` gave 1.10 in the reference lab (33.9 ms against 30.8),
+and 1.04, 1.06 and 1.13 in three smaller ones. There the native build starts a process for each call, with every core
+busy. Alone on a core of the busy host, medians gave 1.18 and 1.28.
+
+Built with sanitisers, the skimmer took 400 random small JPEGs and 1,600 damaged ones without a fault. It and libjpeg
+disagreed on whether to refuse 16 of the damaged: 12 it refused, and 4 it did not. Neither notices 40% of such damage.
+
 ## What is left
 
 Previews are at 1.7 times C, a third of it in the arithmetic decoder, and MP3 is at 1.6. Decoding several stretches of one

@@ -36,7 +36,14 @@ everywhere at once. An old and popular one reaches a restarted node with its nex
 `./driftwood bench media --rows first` deploys modules that no node has seen, and compares each node's first call with the
 same call repeated.
 
-FIGURES
+| Medians of the wait, in ms | First | Warm | Ratio | Worst ratio |
+|---|---|---|---|---|
+| Reference lab, quiet, compiled 55 s after deploying | 53 | 41 | 1.3 | 1.5 |
+| The same, straight after deploying, on the JVM engine | 442 | 100 | 4.4 | 5.4 |
+| Three nodes of one core on a busy host, compiled | 69 | 49 | 1.4 | 1.7 |
+| The same, straight after deploying | 776 | 187 | 4.2 | 5.2 |
+
+Each lab was run once, with C2 kept for guests as in journal 37. We did not run this row without preloading.
 
 ## What it costs, and what is missed
 

@@ -11,7 +11,7 @@ staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 cp -r "$root/release" "$staging/$name"
 mkdir "$staging/$name"/{lib,functions}
-cp -t "$staging/$name/lib" "$jars"/*.jar "$root/jvm.options" "$root"/scripts/{size_node.sh,small_node.*}
+cp -t "$staging/$name/lib" "$jars"/*.jar "$root/jvm.options" "$root/scripts/size_node.sh"
 cp -t "$staging/$name/functions" "$build"/functions/*.wasm
 cp -rt "$staging/$name" "$root"/{LICENSE,SECURITY.md,docs}
 tar -C "$staging" --owner=0 --group=0 --mode=go-w,a+rX --sort=name -czf "$build/$name.tar.gz" "$name"

@@ -1,17 +1,12 @@
 # shellcheck shell=bash
-# A JVM sizes itself before it can read a node's settings, so the launchers hand it `memory`, and
-# suit its compilers to the cores.
+# A JVM sizes itself before it can read a node's settings, so the launchers hand it `memory`.
 
 # size_node ARGS...: adds to $options, given the arguments of `driftwood node`.
 size_node() {
-  local config=${*: -1} here memory=
+  local config=${*: -1} memory=
   config=${config#--config=}
   if [ -r "$config" ]; then
     memory=$(sed -nE 's/^\s*memory\s*[=:]\s*([0-9]+) ?([kmgt]?)(i?b)?\s*$/\1\2/Ip' "$config" | tail -n 1)
   fi
   options+=("-XX:MaxRAM=${memory:-3g}")
-  if [ "$(nproc)" -le 4 ]; then
-    here=$(dirname "${BASH_SOURCE[0]}")
-    options+=(@"$here/small_node.options" "-XX:CompilerDirectivesFile=$here/small_node.json")
-  fi
 }

@@ -23,8 +23,6 @@ import java.util.Properties;
 record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
     private static final String NODE_MAIN = "dev.driftwood.node.Main";
     private static final int FOUNDING_SEEDS = 3;
-    /** As in scripts/size_node.sh. Nodes that have no cores of their own count as small too. */
-    private static final int MAX_CORES_OF_A_SMALL_NODE = 4;
     /**
      * The child waits for a line before it becomes the node. By then its id is on disk and it is inside its limits,
      * and if the lab crashes first, it sees the end of its input and leaves.
@@ -74,9 +72,9 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         if (spec.memory() != null) {
             options.add("-XX:MaxRAM=" + spec.memory().bytes());
         }
-        if (spec.cores() == null || spec.cores() <= MAX_CORES_OF_A_SMALL_NODE) {
-            options.add("@" + Checkout.root().resolve("scripts/small_node.options"));
-            options.add("-XX:CompilerDirectivesFile=" + Checkout.root().resolve("scripts/small_node.json"));
+        if (isCrowded()) {
+            options.add("@" + Checkout.root().resolve("lab/crowded.options"));
+            options.add("-XX:CompilerDirectivesFile=" + Checkout.root().resolve("lab/crowded.json"));
         }
         options.addAll(spec.jvmOptions());
         options.addAll(jvmOptions);
@@ -86,6 +84,13 @@ record NodeLaunch(LabFolder folder, LabRecord lab, Member member) {
         return lab.onMachineOf(member, node)
                 .inside(Tool.of("sh", "-c", GATE, "sh"))
                 .inside(Tool.of("setsid"));
+    }
+
+    private boolean isCrowded() {
+        Integer each = lab.spec().cores();
+        return each == null
+                || each < 2
+                || each * lab.members().size() > lab.cores().count();
     }
 
     private String configuration(Map<String, String> overrides) throws IOException {
