@@ -28,7 +28,7 @@ final class ClientAccesses {
             case Request.Delete _ -> write(key, by, new Change.Remove(), Request.ALWAYS, call.reply());
             case Request.Get _ -> read(key, by, call.reply());
             case Request.Listing _ -> listing(key, by, call.reply(), keys);
-            case Request.Replicas _, Request.Invoke _, Request.Find _ -> Stream.empty();
+            case Request.Replicas _, Request.Deploy _, Request.Invoke _, Request.Find _ -> Stream.empty();
         };
     }
 

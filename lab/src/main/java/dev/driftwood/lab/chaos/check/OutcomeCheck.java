@@ -104,7 +104,7 @@ final class OutcomeCheck {
     }
 
     private static List<Object> essence(Standing outcome) {
-        return List.of(outcome.state(), outcome.result(), outcome.writes(), outcome.error());
+        return List.of(outcome.state(), outcome.result(), outcome.writes(), outcome.error(), outcome.functionVersion());
     }
 
     private void broke(Promise promise, String what) {

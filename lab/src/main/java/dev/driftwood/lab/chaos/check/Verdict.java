@@ -35,12 +35,14 @@ public record Verdict(List<Violation> violations, Figures figures) {
         List<Invocation> invocations = Invocation.among(calls);
         var majority = new Majority(history);
         var audit = new AuditCheck(audited, calls, majority);
+        var deployments = new DeploymentCheck(calls);
         var violations = new ArrayList<Violation>();
         var accesses = new ArrayList<Access>();
 
         for (Invocation invocation : invocations) {
             violations.addAll(OutcomeCheck.of(invocation, majority));
             violations.addAll(audit.of(invocation));
+            deployments.of(invocation).ifPresent(violations::add);
             Replay.of(invocation).ifPresent(replay -> {
                 violations.addAll(replay.violations);
                 accesses.addAll(replay.accesses);

@@ -52,7 +52,14 @@ public sealed interface Reply {
      *
      * @param route where it resumed after each effect, for people to read
      */
-    record Standing(int status, String state, String result, List<Write> writes, String error, String route)
+    record Standing(
+            int status,
+            String state,
+            String result,
+            List<Write> writes,
+            String error,
+            long functionVersion,
+            String route)
             implements Reply {
         public boolean succeeded() {
             return state.equals("succeeded");

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Request.Delete.class),
     @JsonSubTypes.Type(Request.Listing.class),
     @JsonSubTypes.Type(Request.Replicas.class),
+    @JsonSubTypes.Type(Request.Deploy.class),
     @JsonSubTypes.Type(Request.Invoke.class),
     @JsonSubTypes.Type(Request.Find.class)
 })
@@ -21,7 +22,7 @@ public sealed interface Request {
 
     long IF_ABSENT = 0;
 
-    /** The object, prefix or invocation that it is about. */
+    /** The object, prefix, function or invocation that it is about. */
     String subject();
 
     record Put(String subject, Digest content, long condition) implements Request {}
@@ -33,6 +34,8 @@ public sealed interface Request {
     record Listing(String subject) implements Request {}
 
     record Replicas(String subject) implements Request {}
+
+    record Deploy(String subject) implements Request {}
 
     /** @param result what it must print, if that is known beforehand */
     record Invoke(

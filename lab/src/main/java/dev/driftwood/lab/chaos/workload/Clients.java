@@ -162,6 +162,15 @@ public final class Clients {
         });
     }
 
+    Reply deploy(Target node, String function, byte[] module) {
+        return call(node, new Request.Deploy(function), () -> {
+            Response response = node.http().deploy(function, module);
+            return response.ok()
+                    ? new Reply.Saved(response.json().path("version").asLong())
+                    : problem(response);
+        });
+    }
+
     public Reply invoke(Target node, Order order, boolean async) {
         var request = new Request.Invoke(order.id(), order.function(), order.script(), async, order.result());
         return call(
@@ -230,6 +239,12 @@ public final class Clients {
                         reply.json().path("reused").asBoolean() ? " (reused)" : ""));
         String error = reply.errorCode().isEmpty() ? "" : reply.errorCode() + ": " + reply.errorMessage();
         return new Reply.Standing(
-                reply.status(), reply.state(), reply.result(), reply.writes(), error, reply.ended() ? route : "");
+                reply.status(),
+                reply.state(),
+                reply.result(),
+                reply.writes(),
+                error,
+                reply.json().path("function_version").asLong(),
+                reply.ended() ? route : "");
     }
 }

@@ -8,6 +8,11 @@ import dev.driftwood.lab.chaos.workload.Clients.Target;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
 /** The manners in which one client sends one invocation: patiently, twice at once, asynchronously, or carelessly. */
@@ -16,6 +21,7 @@ record Invoker(Clients clients, RandomGenerator random) {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration ONLOOKERS_PAUSE = Duration.ofSeconds(1);
     private static final Duration LOOK_UP_WAIT = Duration.ofSeconds(3);
     private static final int LONGEST_IMPATIENT_WAIT_MILLIS = 1500;
 
@@ -31,7 +37,13 @@ record Invoker(Clients clients, RandomGenerator random) {
 
     /** Sends once and waits. It resends only if that brings no outcome. */
     void await(Target gateway, Order order) {
-        Reply reply = clients.invoke(gateway, order, false);
+        var sent = new CompletableFuture<Reply>();
+        Reply reply = Parallel.alongside(
+                () -> {
+                    sent.complete(clients.invoke(gateway, order, false));
+                    return sent.join();
+                },
+                () -> lookUpUntil(sent, order));
         if (!(reply instanceof Standing standing && standing.ended())) {
             follow(order, reply);
         } else if (random.nextInt(4) == 0) {
@@ -70,6 +82,20 @@ record Invoker(Clients clients, RandomGenerator random) {
             case 0 -> clients.find(clients.any(random), order.id());
             case 1 -> clients.invoke(clients.any(random), order, false);
             default -> {}
+        }
+    }
+
+    /** A waiting client is not told when it was accepted, and the time to an outcome runs from then. */
+    private void lookUpUntil(Future<Reply> sent, Order order) {
+        while (true) {
+            try {
+                sent.get(ONLOOKERS_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+                return;
+            } catch (TimeoutException _) {
+                clients.find(clients.any(random).withTimeout(LOOK_UP_WAIT), order.id());
+            } catch (InterruptedException | ExecutionException _) {
+                return;
+            }
         }
     }
 

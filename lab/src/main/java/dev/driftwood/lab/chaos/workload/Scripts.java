@@ -1,9 +1,11 @@
 package dev.driftwood.lab.chaos.workload;
 
+import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Script.Step;
 import dev.driftwood.lab.chaos.history.Value;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -21,6 +23,11 @@ final class Scripts {
         this.author = author;
         this.keys = keys;
         this.random = random;
+    }
+
+    /** The module that follows scripts. */
+    static Path probe() {
+        return Checkout.root().resolve("build/chaos/probe.wasm");
     }
 
     /** Most values are small enough for a shard's log, some lie about that limit, and some are files of megabytes. */

@@ -8,6 +8,7 @@ import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Value;
 import dev.driftwood.lab.chaos.workload.Clients.Fetched;
 import dev.driftwood.lab.chaos.workload.Clients.Target;
+import dev.driftwood.lab.host.Folders;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +64,8 @@ record Throngs(
             repeatContent();
         } else if (percentile < 65) {
             clients.listInPages(any(), keys.recent(random).prefix(), PAGE_KEYS);
+        } else if (percentile < 66 && random.nextInt(4) == 0) {
+            redeploy();
         } else if (percentile < 75) {
             put(any(), random.nextBoolean() ? keys.register(random) : keys.own(name));
         } else {
@@ -149,6 +152,11 @@ record Throngs(
         if (content % 2 == 0 || random.nextBoolean()) {
             put(any(), key);
         }
+    }
+
+    private void redeploy() {
+        clients.deploy(any(), Request.Invoke.PROBE, Folders.readBytes(Scripts.probe()));
+        await(any(), Scripts.reading(keys.register(random)));
     }
 
     /** Each member has a name and a chance of its own. */

@@ -77,7 +77,7 @@ public final class Workload {
     /** Deploys the functions and uploads the media. Every node must be up. */
     public void prepare() {
         var modules = new TreeMap<String, Path>(Checkout.shippedFunctions());
-        modules.put(Request.Invoke.PROBE, Checkout.root().resolve("build/chaos/probe.wasm"));
+        modules.put(Request.Invoke.PROBE, Scripts.probe());
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
         Parallel.forEach(modules.entrySet(), (Map.Entry<String, Path> module) -> {

@@ -79,12 +79,12 @@ final class HandMade {
     }
 
     static Standing standing(int status, String state, Write... writes) {
-        return new Standing(status, state, "", List.of(writes), "", "");
+        return new Standing(status, state, "", List.of(writes), "", 1, "");
     }
 
     static Standing succeeded(Invoke request, List<Sight> sights, Write... writes) {
         String report = Json.compact(new Script.Report(request.script().author(), sights));
-        return new Standing(200, "succeeded", report, List.of(writes), "", "");
+        return new Standing(200, "succeeded", report, List.of(writes), "", 1, "");
     }
 
     HandMade call(Request request, Reply reply) {

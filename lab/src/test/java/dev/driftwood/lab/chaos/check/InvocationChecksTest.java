@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.chaos.history.Reply.Saved;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
+import dev.driftwood.lab.chaos.history.Request.Deploy;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
 import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
@@ -40,6 +41,21 @@ class InvocationChecksTest {
                 .find(ID, NO_RECORD)
                 .call(APPENDER, REFUSED)
                 .call(APPENDER, PENDING)
+                .call(APPENDER, APPENDED);
+        assertThat(endingWithOneLine()).isEmpty();
+    }
+
+    @Test
+    void aVersionThatWasReplacedBeforeTheSendIsCaught() {
+        story.call(new Deploy(Invoke.PROBE), new Saved(2)).call(APPENDER, APPENDED);
+        assertThat(endingWithOneLine()).containsExactly(Promise.FRESH);
+    }
+
+    @Test
+    void aDeploymentThatHadNotReturnedBindsNoSend() {
+        story.call(new Deploy(Invoke.PROBE), new Saved(2), 3)
+                .call(APPENDER, SILENCE)
+                .after(5)
                 .call(APPENDER, APPENDED);
         assertThat(endingWithOneLine()).isEmpty();
     }
