@@ -62,6 +62,16 @@ process's syncs. No entry was seen to be lost by them.
 | A segment that is cut short is not synced | The same, for entries that were taken back | Sync it before the leader is answered |
 | An I/O error during that cut is ignored. The next entry fails an assertion, and the message is never answered | The gate stayed shut for ever. Reopening the replica waited on it, holding the lock that all of the node's replicas need to start, move or close | Stop waiting once Ratis has closed. The replica is opened again from its files, and the member retires if they are damaged |
 
+## What a stalled disk found
+
+A node stopped because the file that was to hold its new term had vanished under it. Every place that saves a term is inside
+`synchronized (server)`, but in an election that `server` is a wrapper, which nobody else locks. So a candidate saved its term
+while the server saved another, through the same temporary file. By the source, the older term could also be the one that
+stays on the disk, and a winner that stalled could take the lead in a later term. Neither was seen.
+
+`Candidacy` puts those steps under the real lock, and drops them if the election has ended meanwhile. `ElectionsTest` failed
+without it.
+
 ## Measured
 
 Four nodes in one JVM, one group, commands of 200 bytes, on 11 cores of a machine whose load average was over 60. CPU is

@@ -114,7 +114,7 @@ final class Hush {
         }
     }
 
-    private static Class<?> inner(String name) {
+    static Class<?> inner(String name) {
         try {
             return Class.forName("org.apache.ratis.server.impl." + name);
         } catch (ClassNotFoundException e) {
@@ -122,7 +122,7 @@ final class Hush {
         }
     }
 
-    private static Method method(Class<?> owner, String name, Class<?>... parameters) {
+    static Method method(Class<?> owner, String name, Class<?>... parameters) {
         try {
             Method method = owner.getDeclaredMethod(name, parameters);
             method.setAccessible(true);
@@ -132,7 +132,7 @@ final class Hush {
         }
     }
 
-    private static Field field(Class<?> owner, String name) {
+    static Field field(Class<?> owner, String name) {
         try {
             Field field = owner.getDeclaredField(name);
             field.setAccessible(true);
@@ -142,7 +142,7 @@ final class Hush {
         }
     }
 
-    private static Object read(Field field, Object owner) {
+    static Object read(Field field, Object owner) {
         try {
             return field.get(owner);
         } catch (IllegalAccessException e) {
@@ -150,7 +150,7 @@ final class Hush {
         }
     }
 
-    private static void write(Field field, Object owner, Object value) {
+    static void write(Field field, Object owner, Object value) {
         try {
             field.set(owner, value);
         } catch (IllegalAccessException e) {

@@ -54,6 +54,11 @@ final class Standing {
                 < Era.of(Math.max(reported, state.applied().getIndex())).number();
     }
 
+    /** See {@link Candidacy#guard}. */
+    boolean guardElection() {
+        return Candidacy.guard(division);
+    }
+
     /** Notes that it is about to tell the leader of {@code term} that it has synced the entries up to {@code index}. */
     void acknowledge(long term, long index) {
         acknowledged = new LogPosition(term, index);

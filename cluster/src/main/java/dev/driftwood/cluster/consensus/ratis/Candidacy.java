@@ -1,0 +1,63 @@
+package dev.driftwood.cluster.consensus.ratis;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts an election's changes under its server's lock. Ratis 3.3.0 means to, but locks a wrapper that nobody else sees. So
+ * a candidate could save its term while the server saved a later one, or take the lead long after it had lost it.
+ *
+ * <p>Why this is enough. An election changes nothing before it has asked for a vote, unless it was forced, and that change
+ * is made under the right lock. Whatever ends an election does so under the lock too, so one that is still running when
+ * it has the lock is still the server's current one.
+ */
+record Candidacy(RaftServer.Division division, Object election, Object wrapper) implements InvocationHandler {
+    private static final Class<?> ELECTION = Hush.inner("LeaderElection");
+    private static final Field WRAPPER = Hush.field(ELECTION, "server");
+    private static final Method IS_RUNNING = Hush.method(ELECTION, "shouldRun");
+    private static final Field ROLE = Hush.field(Hush.inner("RaftServerImpl"), "role");
+    private static final Field CURRENT = Hush.field(Hush.inner("RoleInfo"), "leaderElection");
+    private static final Set<String> CHANGES = Set.of("initElection", "changeToLeader", "rejected");
+
+    /** Call it before asking for any vote. Returns false if no election is under way any more. */
+    static boolean guard(RaftServer.Division division) {
+        Object election = ((AtomicReference<?>) Hush.read(CURRENT, Hush.read(ROLE, division))).get();
+        if (election == null) {
+            return false;
+        }
+        synchronized (election) {
+            Object wrapper = Hush.read(WRAPPER, election);
+            if (!Proxy.isProxyClass(wrapper.getClass())) {
+                var guarded = new Candidacy(division, election, wrapper);
+                Class<?>[] face = {WRAPPER.getType()};
+                Hush.write(WRAPPER, election, Proxy.newProxyInstance(ELECTION.getClassLoader(), face, guarded));
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
+        method.setAccessible(true);
+        try {
+            if (!CHANGES.contains(method.getName())) {
+                return method.invoke(wrapper, arguments);
+            }
+            synchronized (division) {
+                if (!(boolean) IS_RUNNING.invoke(election)) {
+                    throw new IllegalStateException("this election is over");
+                }
+                return method.invoke(wrapper, arguments);
+            }
+        } catch (InvocationTargetException e) {
+            throw e.getCause() == null ? e : e.getCause();
+        }
+    }
+}

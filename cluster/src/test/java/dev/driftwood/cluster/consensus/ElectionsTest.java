@@ -1,0 +1,49 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.driftwood.cluster.consensus.replica.Gates;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.RaftServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ElectionsTest {
+    @TempDir
+    Path folder;
+
+    /** The test holds the lock as a vote or an append does while it saves a term to a slow disk. */
+    @Test
+    void aCandidateDoesNotRaiseItsTermWhileItsServerIsSavingAnother() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).append("saved");
+            cluster.runUntil(() -> !cluster.node(1).localItems().isEmpty()
+                    && !cluster.node(2).localItems().isEmpty());
+            RaftServer.Division candidate =
+                    Gates.serverOf(cluster.node(1).replica().orElseThrow());
+            RaftServer.Division voter = Gates.serverOf(cluster.node(2).replica().orElseThrow());
+            var mayVote = new CompletableFuture<Void>();
+            Thread.ofPlatform().daemon().start(() -> {
+                synchronized (voter) {
+                    mayVote.join();
+                }
+            });
+            cluster.node(0).groups().close();
+            await().atMost(TestCluster.PATIENCE).until(candidate.getInfo()::isCandidate);
+            await().during(Duration.ofMillis(500)).until(candidate.getInfo()::isCandidate);
+
+            synchronized (candidate) {
+                long term = candidate.getInfo().getCurrentTerm();
+                mayVote.complete(null);
+                await().during(Duration.ofSeconds(2))
+                        .until(() -> candidate.getInfo().getCurrentTerm() == term);
+            }
+
+            assertThat(cluster.node(1).append("later")).isEqualTo(2);
+        }
+    }
+}
