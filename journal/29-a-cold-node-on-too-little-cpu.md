@@ -1,6 +1,6 @@
 # A cold node on too little CPU
 
-**This is not solved.**
+**This was not solved here.** [52](52-pace-by-the-wait-for-a-thread.md) found a cause in the JDK's scheduler.
 
 ## The problem
 

@@ -208,6 +208,20 @@ public final class LabNode {
         PageCache.evict(dataDir().resolve("objects"));
     }
 
+    /**
+     * Brings its logs, tables and libraries into the page cache. Storing a corpus pushes them out, and then a stall of the
+     * disk's reads would stop its commits too: even appending to a log first reads the page.
+     */
+    public void loadAllButObjects() {
+        Folders.forEachFile(dataDir(), file -> {
+            if (!file.startsWith(dataDir().resolve("objects"))
+                    && !file.startsWith(dataDir().resolve("spill"))) {
+                PageCache.load(file);
+            }
+        });
+        process().ifPresent(PageCache::loadLibrariesOf);
+    }
+
     public void restoreDiskSpeed() {
         capDisk(Optional.empty(), Optional.empty());
     }

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
-/** Every disk stops reading, while functions that hold more than all the nodes' memory keep arriving. */
+/** Every disk stops reading objects, while functions that hold more than all the nodes' memory keep arriving. */
 public record ParkedScenario(Rig rig, int calls) {
     private static final Duration STALL = Duration.ofSeconds(15);
     /** Each call is looked up just before the 30 s within which it must end. */
@@ -49,6 +49,7 @@ public record ParkedScenario(Rig rig, int calls) {
         var parked = new ArrayList<Double>();
 
         nodes.forEach(LabNode::evictObjects);
+        nodes.forEach(LabNode::loadAllButObjects);
         nodes.forEach(LabNode::stallReads);
         long start = System.nanoTime();
         Trials.Unchecked load = Parallel.alongside(
