@@ -76,8 +76,8 @@ Heavy functions are shed first, so what is accepted is lighter than what is sent
 ## Parked continuations
 
 Four in five calls were refused, and we guessed at the queue for workers. Most were in fact 503s: the benchmark stalled all of
-a disk's reads, storing the corpus had pushed the logs out of the page cache, and appending to a log first reads its page. The
-benchmark now warms all but the objects. A real node whose disk stops reading may likewise stop committing.
+a disk's reads, storing the corpus had pushed the logs out of the page cache, and appending to a log first reads its page. Warming
+the logs first only put the freeze off by 8 s, so objects now get a device of their own. A real node whose disk stops reading may likewise stop committing.
 
 ## The cost
 

@@ -1,6 +1,5 @@
 package dev.driftwood.cli.bench;
 
-import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.scenario.ParkedScenario;
 import dev.driftwood.lab.host.ByteSize;
 import picocli.CommandLine.Command;
@@ -28,7 +27,6 @@ public final class ParkedBenchCommand implements Runnable {
 
     @Override
     public void run() {
-        options.publish(
-                Rig.onLab(options.plan(), options.cluster(SMALL_NODE), rig -> new ParkedScenario(rig, calls).run()));
+        options.publish(ParkedScenario.run(options.plan(), options.cluster(SMALL_NODE), calls));
     }
 }

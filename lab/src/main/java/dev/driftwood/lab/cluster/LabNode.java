@@ -89,6 +89,10 @@ public final class LabNode {
         return folder.dataDir(member);
     }
 
+    public Path objectsDir() {
+        return dataDir().resolve("objects");
+    }
+
     public Path logFile() {
         return folder.logFile(member);
     }
@@ -195,35 +199,22 @@ public final class LabNode {
 
     /** Caps its disk's reads, and writes, even across restarts. Cached reads are not slowed. Needs root. */
     public void slowDisk(ByteSize perSecond) {
-        capDisk(Optional.of(perSecond), Optional.of(perSecond));
+        capDisk(dataDir(), Optional.of(perSecond), Optional.of(perSecond));
     }
 
     /** Holds up every read that misses the page cache, until {@link #restoreDiskSpeed}. Needs root. */
     public void stallReads() {
-        capDisk(Optional.of(STALLED), Optional.empty());
+        capDisk(objectsDir(), Optional.of(STALLED), Optional.empty());
     }
 
     /** Drops its objects from the page cache. Its log and its tables stay. */
     public void evictObjects() {
-        PageCache.evict(dataDir().resolve("objects"));
-    }
-
-    /**
-     * Brings its logs, tables and libraries into the page cache. Storing a corpus pushes them out, and then a stall of the
-     * disk's reads would stop its commits too: even appending to a log first reads the page.
-     */
-    public void loadAllButObjects() {
-        Folders.forEachFile(dataDir(), file -> {
-            if (!file.startsWith(dataDir().resolve("objects"))
-                    && !file.startsWith(dataDir().resolve("spill"))) {
-                PageCache.load(file);
-            }
-        });
-        process().ifPresent(PageCache::loadLibrariesOf);
+        PageCache.evict(objectsDir());
     }
 
     public void restoreDiskSpeed() {
-        capDisk(Optional.empty(), Optional.empty());
+        capDisk(dataDir(), Optional.empty(), Optional.empty());
+        capDisk(objectsDir(), Optional.empty(), Optional.empty());
     }
 
     @Override
@@ -231,10 +222,10 @@ public final class LabNode {
         return name();
     }
 
-    private void capDisk(Optional<ByteSize> reads, Optional<ByteSize> writes) {
+    private void capDisk(Path under, Optional<ByteSize> reads, Optional<ByteSize> writes) {
         folder.change(() -> {
             ControlGroup disk = record(ControlGroup.forDisk(groupName(folder.read())));
-            disk.capDisk(Folders.create(dataDir()), reads, writes);
+            disk.capDisk(Folders.create(under), reads, writes);
             process().ifPresent(disk::admit);
         });
     }

@@ -5,20 +5,14 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.driftwood.lab.LabException;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
 
-/** Makes some files cold or warm, and leaves the rest of the host's page cache alone. */
+/** Makes some files cold, and leaves the rest of the host's page cache alone. */
 public final class PageCache {
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
@@ -41,38 +35,6 @@ public final class PageCache {
                 throw new LabException("cannot evict " + file, e);
             }
         });
-    }
-
-    /** Reads a file, at this process's speed and on its account. */
-    public static void load(Path file) {
-        try (var bytes = Files.newInputStream(file)) {
-            bytes.transferTo(OutputStream.nullOutputStream());
-        } catch (IOException _) {
-            // It has just been deleted, or is no ordinary file.
-        }
-    }
-
-    /** Reads the libraries that a process has mapped, even deleted ones. It needs root. */
-    public static void loadLibrariesOf(HostProcess process) {
-        try (var mappings = Files.list(Path.of("/proc/" + process.pid() + "/map_files"))) {
-            Map<Path, Path> libraries = new HashMap<>();
-            for (Path mapping : mappings.toList()) {
-                targetOf(mapping)
-                        .filter(file -> file.toString().contains(".so"))
-                        .ifPresent(file -> libraries.put(file, mapping));
-            }
-            libraries.values().forEach(PageCache::load);
-        } catch (IOException e) {
-            throw new LabException("cannot list what process " + process.pid() + " has mapped", e);
-        }
-    }
-
-    private static Optional<Path> targetOf(Path mapping) {
-        try {
-            return Optional.of(Files.readSymbolicLink(mapping));
-        } catch (IOException _) {
-            return Optional.empty();
-        }
     }
 
     private static MethodHandle libc(String function, MemoryLayout... parameters) {

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.bench.scenario;
 
 import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.bench.Plan;
 import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Run;
 import dev.driftwood.lab.bench.Traffic;
@@ -10,9 +11,12 @@ import dev.driftwood.lab.bench.report.Plot;
 import dev.driftwood.lab.bench.report.ReachReport;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.NoReplyException;
+import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.HostProcess;
+import dev.driftwood.lab.host.LoopDisk;
 import dev.driftwood.lab.load.Call;
 import dev.driftwood.lab.media.MediaObject;
 import java.time.Duration;
@@ -20,9 +24,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Every disk stops reading objects, while functions that hold more than all the nodes' memory keep arriving. */
+/** Objects cannot be read, while functions that hold more than all the nodes' memory keep arriving. */
 public record ParkedScenario(Rig rig, int calls) {
     private static final Duration STALL = Duration.ofSeconds(15);
     /** Each call is looked up just before the 30 s within which it must end. */
@@ -36,7 +41,20 @@ public record ParkedScenario(Rig rig, int calls) {
     private static final String PARKED_GAUGE = "driftwood_continuations_parked";
     private static final Duration SCRAPE_WAIT = Duration.ofMillis(900);
 
-    public ReachReport run() {
+    /** Objects get a disk of their own. Were the logs' disk to stall, nothing could be accepted, and so nothing parked. */
+    public static ReachReport run(Plan plan, ClusterSpec spec, int calls) {
+        var disks = new ArrayList<LoopDisk>();
+        Consumer<LocalCluster> layOut = lab -> lab.nodes().forEach(node -> disks.add(new LoopDisk(node.objectsDir())));
+        return Rig.onLab(plan, spec, layOut, rig -> {
+            try {
+                return new ParkedScenario(rig, calls).run();
+            } finally {
+                disks.forEach(LoopDisk::close);
+            }
+        });
+    }
+
+    private ReachReport run() {
         rig.warmUp(new Traffic(rig.nodes(), random -> sample(SMALL_HEAP_KIB, random)));
         var drawn = new AtomicInteger();
         var traffic = new Traffic(
@@ -49,7 +67,6 @@ public record ParkedScenario(Rig rig, int calls) {
         var parked = new ArrayList<Double>();
 
         nodes.forEach(LabNode::evictObjects);
-        nodes.forEach(LabNode::loadAllButObjects);
         nodes.forEach(LabNode::stallReads);
         long start = System.nanoTime();
         Trials.Unchecked load = Parallel.alongside(

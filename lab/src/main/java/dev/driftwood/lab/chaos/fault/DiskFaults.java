@@ -3,6 +3,7 @@ package dev.driftwood.lab.chaos.fault;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.ByteSize;
+import dev.driftwood.lab.host.LoopDisk;
 import java.util.List;
 
 /** Disks that misbehave, but keep all that was synced. */

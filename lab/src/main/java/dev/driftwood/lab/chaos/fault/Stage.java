@@ -12,6 +12,7 @@ import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.lab.host.LoopDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,17 +1,13 @@
-package dev.driftwood.lab.chaos.fault;
+package dev.driftwood.lab.host;
 
 import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.host.ByteSize;
-import dev.driftwood.lab.host.Folders;
-import dev.driftwood.lab.host.Rights;
-import dev.driftwood.lab.host.Tool;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** An ext4 file system of one node's own, in a sparse file, so that it can fill up, stall and lose power. */
-final class LoopDisk implements AutoCloseable {
+public final class LoopDisk implements AutoCloseable {
     private static final String SIZE = "16G";
 
     /** Runs when its input ends, which is when this is closed or this JVM dies. */
@@ -21,11 +17,11 @@ final class LoopDisk implements AutoCloseable {
     private final String image;
     private final Process unmounter;
 
-    static boolean areAvailable() {
+    public static boolean areAvailable() {
         return Rights.overNetwork() && Tool.of("losetup", "--find").succeeds();
     }
 
-    LoopDisk(Path folder) {
+    public LoopDisk(Path folder) {
         this.folder = Folders.create(folder);
         this.image = folder.resolveSibling("disk.img").toString();
         Tool.of("mkfs.ext4", "-q", "-m0", "-Elazy_itable_init,lazy_journal_init", image, SIZE)
@@ -43,26 +39,26 @@ final class LoopDisk implements AutoCloseable {
     }
 
     /** The kernel stops the file system without flushing, so whatever was not synced is gone. */
-    void cutPower() {
+    public void cutPower() {
         Tool.of("xfs_io", "-x", "-c", "shutdown", folder.toString()).run();
     }
 
     /** Its node must be down. */
-    void restorePower() {
+    public void restorePower() {
         Tool.of("umount", folder.toString()).run();
         mount();
     }
 
     /** Every write and sync hangs until {@link #thaw}. */
-    void freeze() {
+    public void freeze() {
         Tool.of("fsfreeze", "--freeze", folder.toString()).run();
     }
 
-    void thaw() {
+    public void thaw() {
         Tool.of("fsfreeze", "--unfreeze", folder.toString()).run();
     }
 
-    void fillUpTo(ByteSize free) {
+    public void fillUpTo(ByteSize free) {
         try {
             long bytes = Files.getFileStore(folder).getUsableSpace() - free.bytes();
             // It fails if the node takes some space meanwhile, but keeps what it got, which fills the disk as well.
@@ -73,7 +69,7 @@ final class LoopDisk implements AutoCloseable {
         }
     }
 
-    void makeRoom() {
+    public void makeRoom() {
         Folders.delete(filler());
     }
 
