@@ -42,8 +42,8 @@ It agrees with the old thumbnail to 50 dB. Progressive, arithmetic and unusual f
 - Opus spent 43% in its resampler's inner product. Unrolling that changed nothing at first: strength reduction had turned
   each constant offset into an addition that may wrap, with a check of its own. Codecs are now compiled without it, and
   Opus went from 164 to 135 ms, against 98 in C.
-- Codecs inline what their authors marked, which journal 11 forbade for the JIT's sake. The JVM engine's first calls
-  still take under a second. A leaf function is no longer counted in the call depth.
+- Codecs inline what their authors marked, which journal 11 forbade for the JIT's sake. On the JVM engine a first Opus call
+  went from 1.1 to 1.5 s, and the longest preview stayed at 6 to 7 s. A leaf function is no longer counted in the call depth.
 - `preview` does not deblock a frame that it shrinks twofold. In all, it went from 111 to 88 ms, and to 63 on a quiet core.
 - Converting a float with one comparison instead of three gained MP3 nothing that we could measure.
 

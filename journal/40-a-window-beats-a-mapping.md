@@ -36,7 +36,8 @@ window and less safe".
 An answer to a read is now a way to copy the bytes. If the store has them in memory, the function's own thread reads them
 into its memory and checks them there, before any of its code runs. While its next read is at hand too, its turn goes
 on, for up to eight reads. Anything else waits on a virtual thread and goes through a buffer as before, so that a slow
-disk or link holds no core. `resize_ppm` streams, and still reads every byte.
+disk or link holds no core. `resize_ppm` streams, and still reads every byte. On three nodes of one core, Arca's case then cost
+30 ms a call, of which the function and its reads were 7.
 
 ## What it costs
 

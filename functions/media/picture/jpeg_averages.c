@@ -4,6 +4,8 @@
 #include <stdbool.h>
 #include <string.h>
 
+#include "picture/jpeg_input.h"
+
 // libjpeg reaches its coefficients through "virtual arrays", a few rows at a time, so that they
 // could be on disk. This one backs its rows with a plane of averages. libjpeg leaves the type opaque.
 struct jvirt_barray_control {
@@ -47,12 +49,6 @@ void jpeg_store_only_averages(j_decompress_ptr jpeg) {
   jpeg->mem->request_virt_barray = request_array;
   jpeg->mem->access_virt_barray = access_array;
   jpeg->do_block_smoothing = FALSE;
-}
-
-static int next_byte(j_decompress_ptr jpeg) {
-  if (jpeg->src->bytes_in_buffer == 0) jpeg->src->fill_input_buffer(jpeg);
-  jpeg->src->bytes_in_buffer--;
-  return *jpeg->src->next_input_byte++;
 }
 
 // Returns the byte that follows the next run of 0xFF.

@@ -5,6 +5,7 @@
 
 #include "io/bytes.h"
 #include "picture/jpeg_huffman.h"
+#include "picture/jpeg_input.h"
 #include "picture/planes.h"
 
 // A unit is the blocks of every component that cover one patch of the picture: JPEG's "MCU".
@@ -41,12 +42,6 @@ typedef struct {
   component components[RGB];
   int16_t *changes;  // Of each block in one row of units.
 } scan;
-
-static int next_byte(j_decompress_ptr jpeg) {
-  if (jpeg->src->bytes_in_buffer == 0) jpeg->src->fill_input_buffer(jpeg);
-  jpeg->src->bytes_in_buffer--;
-  return *jpeg->src->next_input_byte++;
-}
 
 // Copies whole words until one holds an escape, and returns how many bytes came before it.
 static __attribute__((noinline)) size_t copy_until_escape(uint8_t *to, const uint8_t *from, size_t count) {
