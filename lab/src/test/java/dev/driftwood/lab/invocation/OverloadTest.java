@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -33,7 +34,7 @@ class OverloadTest {
     private static final Duration PROMISED = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(250);
     private static final long MEMORY_BYTES = 1 << 30;
-    private static final int LOGS = 8;
+    private static final int LOGS = 10;
 
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
@@ -48,6 +49,7 @@ class OverloadTest {
                 .withSetting("memory", "1g")
                 .withJvmOptions("-XX:MaxRAM=1g", "-XX:ActiveProcessorCount=1")));
         cluster.deployGuest("hoard", "hoard");
+        cluster.deployGuest("diary", "diary");
     }
 
     @AfterEach
@@ -67,8 +69,8 @@ class OverloadTest {
         Parallel.forEach(IntStream.range(0, 1200).boxed().toList(), (Integer client) -> {
             for (int call = 0; !end.hasPassed(); call++) {
                 String id = "flood-" + client + "-" + call;
-                var arguments = Map.of("key", "test/log-" + client % LOGS, "line", id);
-                InvocationReply reply = node(client).submitAs(id, "append", arguments);
+                var arguments = Map.of("prefix", "test/log-", "line", id + "\n");
+                InvocationReply reply = node(client).submitAs(id, "diary", arguments);
                 switch (reply.state()) {
                     case "refused" -> end.pause(POLL);
                     case "unknown" -> unknown.add(id);
@@ -77,14 +79,14 @@ class OverloadTest {
             }
         });
 
-        assertThat(Parallel.map(List.copyOf(accepted), 64, OverloadTest::outcomeOf))
-                .isNotEmpty()
-                .containsOnly("succeeded");
-        Stream<String> lines = IntStream.range(0, LOGS)
-                .boxed()
-                .flatMap(log -> cluster.text("test/log-" + log).lines());
-        assertThat(lines.filter(line -> !unknown.contains(line)).sorted().toList())
-                .isEqualTo(accepted.stream().map(Accepted::id).sorted().toList());
+        assertThat(Set.copyOf(Parallel.map(List.copyOf(accepted), 64, OverloadTest::outcomeOf)))
+                .containsExactly("succeeded");
+        List<String> ids = accepted.stream().map(Accepted::id).sorted().toList();
+        for (int log = 0; log < LOGS; log++) {
+            Stream<String> lines = cluster.text("test/log-" + log).lines();
+            assertThat(lines.filter(line -> !unknown.contains(line)).sorted().toList())
+                    .isEqualTo(ids);
+        }
     }
 
     /** The budgets add up to three times the heap, since most of what they bound is not on it. */

@@ -1,0 +1,12 @@
+// Appends "line" to the objects "prefix"0 to "prefix"9: one acceptance, and then twenty commits.
+
+#include <driftwood.h>
+
+int main(void) {
+  const char *prefix = dw_arg_string("prefix"), *line = dw_arg_string("line");
+  for (int i = 0; i < 10; i++) {
+    char key[256];
+    snprintf(key, sizeof key, "%s%d", prefix, i);
+    dw_append(key, line, strlen(line));
+  }
+}
