@@ -8,6 +8,7 @@ import dev.driftwood.invocation.wire.Prefix;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * shared only once it has been seen a few times.
  */
 public final class SharedWork {
+    static final int MAX_REQUESTS = 20_000;
+
     private static final int SIGHTINGS_BEFORE_SHARING = 3;
-    private static final int MAX_REQUESTS = 20_000;
     private static final int MAX_FOLLOWERS = 1_000;
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
@@ -43,7 +45,7 @@ public final class SharedWork {
     /** It runs, and sends its prefix back to this node. */
     public record Leader() implements Role {}
 
-    /** @param run which of its flight's leaders computed the prefix, counting from 1; or 0 if that is forgotten */
+    /** @param run which of this node's leaders computed the prefix, counting from 1; or 0 if that is forgotten */
     public record Follower(Prefix prefix, long run) implements Role {}
 
     private final Cache<ByteString, Flight> flights = Caffeine.newBuilder()
@@ -52,6 +54,9 @@ public final class SharedWork {
             .executor(Runnable::run)
             .build();
     private final Cache<ByteString, Follower> landed;
+
+    /** Of all flights together, since a prefix can outlive its flight, and must look old to the next. */
+    private final AtomicLong runs = new AtomicLong();
 
     public SharedWork(long maxBytes) {
         landed = Caffeine.newBuilder()
@@ -108,7 +113,7 @@ public final class SharedWork {
         private final ByteString work;
         private int sightings;
         private int followers;
-        private long runs;
+        private long leadersRun;
         private long leadersSeed;
         private @Nullable Deadline leaderUntil;
         private @Nullable Deadline unshareableUntil;
@@ -120,7 +125,7 @@ public final class SharedWork {
         /** Returns how many leaders have begun so far. */
         synchronized long arrive() {
             sightings = Math.min(sightings + 1, SIGHTINGS_BEFORE_SHARING);
-            return runs;
+            return runs.get();
         }
 
         synchronized Role board(long seed, Deadline patience) throws InterruptedException {
@@ -132,7 +137,7 @@ public final class SharedWork {
                 if (!lasts(leaderUntil)) {
                     leaderUntil = Deadline.after(LEADERS_TIME);
                     leadersSeed = seed;
-                    runs++;
+                    leadersRun = runs.incrementAndGet();
                     return new Leader();
                 }
                 awaitLeader(patience);
@@ -156,7 +161,7 @@ public final class SharedWork {
             if (prefix.getStateCase() == Prefix.StateCase.STATE_NOT_SET) {
                 unshareableUntil = Deadline.after(MEMORY);
             } else {
-                landed.put(work, new Follower(prefix, prefix.getSeed() == leadersSeed ? runs : 0));
+                landed.put(work, new Follower(prefix, prefix.getSeed() == leadersSeed ? leadersRun : 0));
             }
             leaderUntil = null;
             notifyAll();

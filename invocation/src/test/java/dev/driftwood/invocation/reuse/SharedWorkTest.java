@@ -40,6 +40,32 @@ class SharedWorkTest {
         assertThat(join(6)).isEqualTo(new Leader());
     }
 
+    @Test
+    void aPrefixThatOutlivesTheMemoryOfItsRequestIsStillChecked() throws Exception {
+        join(1);
+        join(2);
+        assertThat(join(3)).isEqualTo(new Leader());
+        shared.land(prefixOf(3));
+
+        crowdOut();
+
+        join(4);
+        join(5);
+        assertThat(join(6)).isEqualTo(new Leader());
+    }
+
+    /** Fills the memory of requests with ones that are asked for more often. */
+    private void crowdOut() throws InterruptedException {
+        for (int i = 0; i < 2 * SharedWork.MAX_REQUESTS; i++) {
+            ByteString other = ByteString.copyFromUtf8("other " + i);
+            shared.join(other, i, _ -> false);
+            for (int asks = 0; asks < 10; asks++) {
+                var _ = shared.covers(other);
+            }
+        }
+        assertThat(shared.covers(WORK)).isFalse();
+    }
+
     private Role join(long seed) throws InterruptedException {
         return shared.join(WORK, seed, _ -> false);
     }
