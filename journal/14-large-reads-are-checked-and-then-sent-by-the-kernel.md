@@ -56,7 +56,10 @@ blamed. With one node on one core, under a profiler, it gave 52%, and the look w
 | The copy, and the CRC | 31 | 39 | |
 | Asking the page cache | 4.5 | 0.6 | `preadv2` with `RWF_NOWAIT` reads what is cached, and so says whether it was |
 | The timer's and the monitor's threads, to wait for the socket | 4.5 | 0.4 | `Alarms`, and a latch |
-| The JIT | 30 | 1.5 | Small nodes no longer optimise the platform's own code |
+| The JIT | 30 | 1.5 | This node ran without the optimising compiler for the platform's own code |
 
 That run then gave 71%. Three quarters of the time is now the kernel's two passes over the bytes, and one of them is the
 promise. So the figure depends on how fast the machine's memory is beside its network stack, and has little slack on this one.
+
+At the benchmark's own size, with the optimising compiler, five runs gave 58%, 64%, 78%, 82% and 94%, in that order. During the
+first two, tests and another benchmark ran on three of the client's four cores. The fourth was under a profiler, where the JIT took 5% to 8%.

@@ -71,3 +71,5 @@ On a quiet 32-core machine, pulses and the change to recovery took the figure fr
 not under 5%, so it is still a miss. The aligned chores and the JIT's options, which are now in `jvm.options`, came later.
 With them, that machine gave 5.1% and 3.4%, and the first one, by then quiet, gave 9.1%, 10.0% and 7.8%. So load was not
 what made the first one dearer, and the goal is not reliably met. Writes resumed within 0.5 s of a leader's death on that machine, and 0.3 s before.
+
+[Entry 44](44-quiet-groups-sleep.md) carries on from here.
