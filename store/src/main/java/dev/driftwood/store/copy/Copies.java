@@ -79,8 +79,7 @@ public final class Copies {
     void noteMissed(StoredFile file, long offset, int length) {
         long now = nanoTime.getAsLong();
         Heat heat = heatOf(file, now);
-        heat.add(offset, length, file.getSize(), now);
-        if (heat.isViral() && file.getSize() <= allowanceBytes) {
+        if (heat.addMiss(offset, length, file.getSize(), now) && file.getSize() <= allowanceBytes) {
             admit(file, heat, now);
         }
     }
@@ -88,7 +87,7 @@ public final class Copies {
     /** The file's copy, if it has one and there is reason to fill all of it. */
     Optional<Copy> ofViral(StoredFile file) {
         return Optional.ofNullable(kept.get(file))
-                .filter(known -> known.heat().isViral())
+                .filter(known -> known.heat().isViral(nanoTime.getAsLong()))
                 .map(Kept::copy);
     }
 
@@ -119,7 +118,7 @@ public final class Copies {
     /** Drops the coldest copies, but only if dropping those that are colder than the newcomer is enough. */
     private boolean makeRoom(long size, double readings, long now) {
         var colder = kept.values().stream()
-                .map(each -> new Ranked(each, each.heat().readings(now)))
+                .map(each -> new Ranked(each, each.heat().hold(now)))
                 .filter(each -> each.readings() < readings)
                 .sorted(Comparator.comparingDouble(Ranked::readings))
                 .iterator();

@@ -27,6 +27,7 @@ final class Heat {
     private double remembered;
     private double recent;
     private double recentReads;
+    private double recentMisses;
     private long readAt;
     private long lastEnd;
 
@@ -41,6 +42,7 @@ final class Heat {
         remembered = Math.min(MOST_REMEMBERED, faded(remembered, HALF_LIFE_NANOS, now) + share);
         recent = faded(recent, SURGE_HALF_LIFE_NANOS, now) + share;
         recentReads = faded(recentReads, SURGE_HALF_LIFE_NANOS, now) + 1;
+        recentMisses = faded(recentMisses, SURGE_HALF_LIFE_NANOS, now);
         readAt = now;
         lastEnd = offset + length;
         return wentBack;
@@ -51,9 +53,25 @@ final class Heat {
         return faded(remembered, HALF_LIFE_NANOS, now) + SURGE_WEIGHT * surge;
     }
 
-    /** As of its last read. */
-    synchronized boolean isViral() {
-        return recentReads >= VIRAL_READS && recent >= VIRAL_READINGS;
+    /**
+     * Counts a reader that went to the file instead, and returns whether so many do that it is viral. It then counts as
+     * hot as any file that is not: its holders are turning most of its readers away, and those are never counted.
+     */
+    synchronized boolean addMiss(long offset, int length, long size, long now) {
+        add(offset, length, size, now);
+        recentMisses++;
+        boolean isViral = recentMisses >= VIRAL_READS && isViral(now);
+        remembered = isViral ? MOST_REMEMBERED : remembered;
+        return isViral;
+    }
+
+    synchronized boolean isViral(long now) {
+        return faded(recentReads, SURGE_HALF_LIFE_NANOS, now) >= VIRAL_READS && recent >= VIRAL_READINGS;
+    }
+
+    /** What another file must exceed to take its copy's place. Two viral files would otherwise take turns. */
+    synchronized double hold(long now) {
+        return Math.max(readings(now), isViral(now) ? MOST_REMEMBERED : 0);
     }
 
     synchronized Duration idle(long now) {

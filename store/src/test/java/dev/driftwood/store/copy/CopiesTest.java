@@ -57,11 +57,19 @@ class CopiesTest {
         read(1, 10_000);
         read(2, 10_000);
         now += Duration.ofSeconds(15).toNanos();
-        for (int i = 0; i < 60; i++) {
-            copies.noteMissed(file(3), 0, SIZE / 10);
-        }
+        miss(3, 40);
 
         assertThat(copies.ofViral(file(3))).isPresent();
+    }
+
+    @Test
+    void viralFilesDoNotTakeTurnsInTheCache() {
+        miss(1, 40);
+        miss(2, 40);
+        now += Duration.ofMillis(100).toNanos();
+        miss(3, 40);
+
+        assertThat(copies.of(file(3))).isEmpty();
     }
 
     @Test
@@ -86,6 +94,12 @@ class CopiesTest {
         assertThat(copies.of(file(1))).isEmpty();
         assertThat(copies.reservedBytes()).isEqualTo(SIZE);
         assertThat(folder.resolve("copies").toFile().list()).hasSize(1);
+    }
+
+    private void miss(int file, int times) {
+        for (int i = 0; i < times; i++) {
+            copies.noteMissed(file(file), 0, SIZE / 60);
+        }
     }
 
     private void read(int file, int times) {
