@@ -23,6 +23,7 @@ final class Heat {
     private static final double VIRAL_READS = 32;
 
     private static final double VIRAL_READINGS = 0.25;
+    private static final Duration LONGEST_VIRAL_PAUSE = Duration.ofMillis(500);
 
     private double remembered;
     private double recent;
@@ -66,7 +67,7 @@ final class Heat {
     }
 
     synchronized boolean isViral(long now) {
-        return faded(recentReads, SURGE_HALF_LIFE_NANOS, now) >= VIRAL_READS && recent >= VIRAL_READINGS;
+        return now - readAt < LONGEST_VIRAL_PAUSE.toNanos() && recentReads >= VIRAL_READS && recent >= VIRAL_READINGS;
     }
 
     /** What another file must exceed to take its copy's place. Two viral files would otherwise take turns. */

@@ -63,6 +63,14 @@ class CopiesTest {
     }
 
     @Test
+    void aFileIsNoLongerViralOnceItsReadersHaveStopped() {
+        miss(1, 150);
+        now += Duration.ofSeconds(1).toNanos();
+
+        assertThat(copies.ofViral(file(1))).isEmpty();
+    }
+
+    @Test
     void viralFilesDoNotTakeTurnsInTheCache() {
         miss(1, 40);
         miss(2, 40);
