@@ -2,6 +2,7 @@ package dev.driftwood.store.write;
 
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -122,7 +123,7 @@ final class SharedTrips {
     private Applied await(KeyHash key, Rider rider) throws NotApplied, OutcomeUnknown {
         try {
             if (Alarms.await(rider.applied, rider.deadline)) {
-                return outcomeOf(rider.applied);
+                return GroupFailure.resultOf(rider.applied);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -136,15 +137,5 @@ final class SharedTrips {
     private synchronized boolean withdraw(KeyHash key, Rider rider) {
         SequencedSet<Rider> line = lines.get(key);
         return line != null && line.remove(rider);
-    }
-
-    private static Applied outcomeOf(CompletableFuture<Applied> done) throws NotApplied, OutcomeUnknown {
-        if (!done.isCompletedExceptionally()) {
-            return done.resultNow();
-        }
-        if (done.exceptionNow() instanceof NotApplied refusal) {
-            throw refusal;
-        }
-        throw new OutcomeUnknown(String.valueOf(done.exceptionNow().getMessage()));
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -75,7 +76,7 @@ final class Proposer {
         }
         try {
             if (Alarms.await(waiting.result, deadline)) {
-                return resultOf(waiting.result);
+                return GroupFailure.resultOf(waiting.result);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -94,16 +95,6 @@ final class Proposer {
         } finally {
             turn.release();
         }
-    }
-
-    private static Reply resultOf(CompletableFuture<Reply> done) throws NotApplied, OutcomeUnknown {
-        if (!done.isCompletedExceptionally()) {
-            return done.resultNow();
-        }
-        if (done.exceptionNow() instanceof NotApplied refusal) {
-            throw refusal;
-        }
-        throw new OutcomeUnknown(String.valueOf(done.exceptionNow().getMessage()));
     }
 
     /** Returns whether the caller must see to the next entry. */
