@@ -2,6 +2,7 @@ package dev.driftwood.node;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -100,6 +101,18 @@ final class FairScheduler extends ForkJoinPool {
         ready.addLast(thread::quietlyInvoke);
         super.execute(this::runOldest);
         return thread;
+    }
+
+    /** The pool starts a carrier only when an empty queue gets a task, so for {@link SpareCarriers} all are queued anew. */
+    @Override
+    public int setParallelism(int carriers) {
+        int before = super.setParallelism(carriers);
+        if (carriers > before) {
+            var waiting = new ArrayList<ForkJoinTask<?>>();
+            drainTasksTo(waiting);
+            waiting.forEach(super::execute);
+        }
+        return before;
     }
 
     /** A timeout only wakes a thread. The pool's own timer would make even that wait in a queue. */

@@ -27,6 +27,35 @@ class FairSchedulerTest {
         }
     }
 
+    @Test
+    void carriersThatAreAddedTakeTheThreadsThatWereWaitingAlready() throws InterruptedException {
+        int threads = 8;
+        var needed = new CountDownLatch(1);
+        try (var scheduler = new FairScheduler(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory)) {
+            for (int i = 0; i < threads; i++) {
+                scheduler.execute(() -> holdCarrierUntil(needed));
+            }
+            scheduler.execute(needed::countDown);
+            while (scheduler.getQueuedSubmissionCount() > threads) {
+                Thread.onSpinWait();
+            }
+
+            scheduler.setParallelism(threads + 1);
+
+            boolean wasServed = needed.await(20, TimeUnit.SECONDS);
+            needed.countDown();
+            assertThat(wasServed).isTrue();
+        }
+    }
+
+    private static void holdCarrierUntil(CountDownLatch needed) {
+        try {
+            needed.await();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     private void keepBusy(FairScheduler scheduler, CountDownLatch rounds) {
         rounds.countDown();
         if (!over) {
