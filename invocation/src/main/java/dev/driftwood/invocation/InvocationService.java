@@ -92,7 +92,9 @@ public final class InvocationService implements AutoCloseable {
         var homes = new Homes(cluster.groups());
         var closing = new Closing(homes, cluster.store());
         var claims = new Claims(transport);
-        var endings = new Endings(transport);
+        admission = new Admission(
+                workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime, metrics);
+        var endings = new Endings(transport, admission::learnFrom);
         var shipping = new Shipping(transport, cluster.liveness(), memory, quotes, habits, metrics);
         var store = new StoreEffects(cluster.store(), memory);
         var reuse = new Reuse(settings.reuse(), reuseBytes, transport, store, metrics);
@@ -102,8 +104,6 @@ public final class InvocationService implements AutoCloseable {
         modules = new Modules(cluster.store(), settings.engine(), settings.cores());
         functions = new Functions(cluster.store(), modules);
         reports = new Reports(transport, cluster.maps(), claims);
-        admission = new Admission(
-                workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime, metrics);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,

@@ -22,8 +22,11 @@ public record Flow(String name, double fare, int shares, boolean isPatient) {
     /** Invocations that this node has refused before. In a line of their own, they cannot crowd out new ones. */
     public static final Flow RESENDS = new Flow("resends", INVOCATION_FARE, 1, true);
 
-    /** @param of a function, or a hot object */
-    public static Flow invocations(String of) {
-        return new Flow(of, INVOCATION_FARE, 1, false);
+    /**
+     * @param of a function, or a hot object
+     * @param writes about how many each makes. It is rounded down, so that the flow keeps its line
+     */
+    public static Flow invocations(String of, int writes) {
+        return new Flow(of, Math.max(INVOCATION_FARE, 2.0 * Integer.highestOneBit(writes)), 1, false);
     }
 }

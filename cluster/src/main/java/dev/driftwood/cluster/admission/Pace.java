@@ -55,7 +55,7 @@ final class Pace {
     }
 
     private boolean takeAbove(double least, double fare) {
-        boolean isEnough = credit - fare >= least;
+        boolean isEnough = credit - Math.min(fare, burst()) >= least;
         credit -= isEnough ? fare : 0;
         return isEnough;
     }

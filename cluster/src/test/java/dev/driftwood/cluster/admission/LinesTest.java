@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node of one core, in simulated milliseconds. */
 class LinesTest {
-    private static final Flow HEAVY = Flow.invocations("heavy");
-    private static final Flow LIGHT = Flow.invocations("light");
+    private static final Flow HEAVY = Flow.invocations("heavy", 1);
+    private static final Flow LIGHT = Flow.invocations("light", 1);
 
     /** At this lag, 100 invocations pass in a second. */
     private static final Duration BUSY = Duration.ofMillis(30);

@@ -1,10 +1,13 @@
 package dev.driftwood.invocation.host;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.admission.Flow;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
 import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
@@ -12,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -37,6 +41,13 @@ public final class Admission {
     /** About how long an admitted function takes to reach a queue where it can be seen. */
     private static final double UNSEEN_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** A write is two commits, and each waits for a thread three times. */
+    private static final int LAGS_IN_A_WRITE = 6;
+
+    /** A lag that is harmless to most functions would use up all the time of one that writes a hundred times. */
+    private static final Duration LONGEST_WRITING = Duration.ofSeconds(6);
+
+    private static final int MAX_FUNCTIONS = 10_000;
     private static final int REFUSALS_REMEMBERED = 1 << 14;
 
     /** How long new work would wait for one of this node's own cores. */
@@ -56,6 +67,11 @@ public final class Admission {
 
     /** Hashes of ids. A collision only puts an invocation in the wrong line. */
     private final AtomicIntegerArray turnedAway = new AtomicIntegerArray(REFUSALS_REMEMBERED);
+
+    private final Cache<String, Double> usualWrites = Caffeine.newBuilder()
+            .maximumSize(MAX_FUNCTIONS)
+            .executor(Runnable::run)
+            .build();
 
     private volatile boolean leaving;
     private double unseenCpuNanos;
@@ -83,6 +99,15 @@ public final class Admission {
                         "Invocations that were shed, by what was short: workers, memory, or the pace that lag allows")
                 .withRegistry(metrics);
         unseenAt = longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
+    }
+
+    public void learnFrom(Entry ended) {
+        usualWrites
+                .asMap()
+                .merge(
+                        ended.getRequest().getCode().getHash(),
+                        (double) ended.getWritesCount(),
+                        (usual, last) -> usual + (last - usual) / 8);
     }
 
     /** From now on there is no room. Attempts that are here carry on. */
@@ -127,7 +152,12 @@ public final class Admission {
         }
         // Followers read nothing, so no object is hot for them. They must not share a line with the rest of their
         // function.
-        return passes(request.getId(), follows ? "followers of " + code : flow.name()) || refuse("pace");
+        String line = follows ? "followers of " + code : flow.name();
+        int writes =
+                Objects.requireNonNullElse(usualWrites.getIfPresent(code), 0.0).intValue();
+        boolean writesInTime =
+                lag().multipliedBy((long) writes * LAGS_IN_A_WRITE).compareTo(LONGEST_WRITING) < 0;
+        return (writesInTime && passes(request.getId(), Flow.invocations(line, writes))) || refuse("pace");
     }
 
     private boolean refuse(String shortOf) {
@@ -135,9 +165,9 @@ public final class Admission {
         return false;
     }
 
-    private boolean passes(String id, String flow) {
+    private boolean passes(String id, Flow flow) {
         int slot = Math.floorMod(id.hashCode(), REFUSALS_REMEMBERED);
-        boolean passes = turnstile.pass(turnedAway.get(slot) == id.hashCode() ? Flow.RESENDS : Flow.invocations(flow));
+        boolean passes = turnstile.pass(turnedAway.get(slot) == id.hashCode() ? Flow.RESENDS : flow);
         if (!passes) {
             turnedAway.set(slot, id.hashCode());
         }

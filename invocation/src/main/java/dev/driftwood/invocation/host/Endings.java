@@ -16,6 +16,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Takes a committed ending straight to the node where its client waits. It is a shortcut: waiters also ask home. */
 public final class Endings {
@@ -32,9 +33,11 @@ public final class Endings {
     private final Transport transport;
     private final Map<Send, Waiter> waiters = new ConcurrentHashMap<>();
 
-    public Endings(Transport transport) {
+    /** @param onEnded is told of each ending that comes here, whether or not its client still waits */
+    public Endings(Transport transport, Consumer<Entry> onEnded) {
         this.transport = transport;
         transport.serve(ENDED, (entry, _) -> {
+            onEnded.accept(entry);
             Waiter waiter = waiters.get(new Send(entry.getRequest()));
             if (waiter != null) {
                 waiter.ending.offer(entry);

@@ -87,6 +87,18 @@ class LedgerTest {
         assertThat(table.size()).isOne();
     }
 
+    @Test
+    void aRetryThatIsRepeatedExcusesAnEvictedAttemptOnce() {
+        long sequence = accept("id", 1).getEntry().getSequence();
+        var retry =
+                Command.Retry.newBuilder().setSequence(sequence).setAttempt(2).setExcused(1);
+
+        apply(Command.newBuilder().setRetry(retry));
+        Entry entry = apply(Command.newBuilder().setRetry(retry)).getEntry();
+
+        assertThat(entry.getAttempts() - entry.getExcused()).isOne();
+    }
+
     private Verdict accept(String id, long seed) {
         return apply(Command.newBuilder()
                 .setAccept(Command.Accept.newBuilder()

@@ -6,10 +6,13 @@ import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.invocation.placement.Demand;
 import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +22,10 @@ class AdmissionTest {
 
     private long now;
     private int objects;
+    private Duration lag = Duration.ZERO;
     private Duration ownQueue = Duration.ZERO;
     private final Demand demand = new Demand(() -> now);
-    private final Turnstile turnstile = new Turnstile(2, () -> Duration.ZERO, new SimpleMeterRegistry());
+    private final Turnstile turnstile = new Turnstile(2, () -> lag, new SimpleMeterRegistry());
     private final Admission admission = new Admission(
             new TwoCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
 
@@ -64,6 +68,20 @@ class AdmissionTest {
     }
 
     @Test
+    void aFunctionThatWritesOftenIsRefusedAtALagThatOthersBear() {
+        lag = Duration.ofMillis(15);
+        assertThat(admits("photos/any")).isTrue();
+
+        admission.learnFrom(Entry.newBuilder()
+                .setRequest(request("{}"))
+                .addAllWrites(Collections.nCopies(100, AppliedWrite.getDefaultInstance()))
+                .build());
+        assertThat(admits("photos/any")).isFalse();
+        lag = Duration.ofMillis(5);
+        assertThat(admits("photos/any")).isTrue();
+    }
+
+    @Test
     void aHotObjectIsShedBeforeOtherWorkOfTheSameFunction() {
         overload();
         for (int i = 0; i < 200; i++) {
@@ -76,8 +94,15 @@ class AdmissionTest {
     }
 
     private boolean admit(String arguments) {
-        var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("thumbnail"));
-        return admission.admit(request.setArguments(arguments).build(), false);
+        return admission.admit(request(arguments), false);
+    }
+
+    private static Request request(String arguments) {
+        return Request.newBuilder()
+                .setId("id")
+                .setCode(Code.newBuilder().setHash("thumbnail"))
+                .setArguments(arguments)
+                .build();
     }
 
     private void overload() {
