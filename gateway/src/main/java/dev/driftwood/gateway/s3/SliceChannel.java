@@ -1,7 +1,6 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.read.ObjectReader;
 import java.nio.ByteBuffer;
@@ -20,12 +19,14 @@ final class SliceChannel implements ReadableByteChannel {
     private static final Duration PATIENCE_MIDWAY = Duration.ofSeconds(30);
 
     private final ObjectStore store;
+    private final Deadline toBegin;
     private final ArrayDeque<Slice> slices;
     private @Nullable ObjectReader reader;
     private long doneInSlice;
     private boolean hasBegun;
 
-    SliceChannel(ObjectStore store, List<Slice> slices) {
+    SliceChannel(ObjectStore store, List<Slice> slices, Deadline toBegin) {
+        this.toBegin = toBegin;
         this.store = store;
         this.slices = new ArrayDeque<>(slices);
     }
@@ -48,7 +49,7 @@ final class SliceChannel implements ReadableByteChannel {
         int count = reader.read(
                 slice.offset() + doneInSlice,
                 into.slice(into.position(), wanted),
-                hasBegun ? Deadline.after(PATIENCE_MIDWAY) : Api.deadline());
+                hasBegun ? Deadline.after(PATIENCE_MIDWAY) : toBegin);
         hasBegun = true;
         if (count != wanted) {
             throw new IllegalStateException(slice + " ended after " + (doneInSlice + count) + " bytes");

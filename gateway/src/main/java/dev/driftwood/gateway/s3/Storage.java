@@ -30,7 +30,10 @@ record Storage(ObjectStore store, Admission admission) {
     }
 
     ObjectVersion open(ObjectName name) throws RequestFailure {
-        Deadline deadline = Api.deadline();
+        return open(name, Api.deadline());
+    }
+
+    ObjectVersion open(ObjectName name, Deadline deadline) throws RequestFailure {
         Optional<ObjectVersion> found = store.open(name, deadline);
         if (found.isEmpty()) {
             requireBucket(name.bucket(), deadline);
@@ -56,7 +59,7 @@ record Storage(ObjectStore store, Admission admission) {
             throws IOException {
         requireAtMostOneObject(slices.stream().mapToLong(Slice::length).sum());
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
-                var body = new SliceChannel(store, slices)) {
+                var body = new SliceChannel(store, slices, Api.deadline())) {
             return written(name, store.put(new PutRequest(name, metadata, condition, etag), body, Api.PATIENCE));
         }
     }
