@@ -19,6 +19,9 @@ import java.util.List;
  */
 record Prices(Forecast leg, long objectBytes, double sharers) {
     private static final double MESSAGE_NANOS = Duration.ofNanos(300_000).toNanos();
+    /** A full link delivers. One that seems this slow is waiting for its holders, and refusing work would not help. */
+    private static final double STALLED_NANOS_PER_BYTE = 1000;
+
     private static final double SLOW_DISK_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A round of questions takes about this long, so shorter waits are not worth avoiding. */
@@ -61,7 +64,8 @@ record Prices(Forecast leg, long objectBytes, double sharers) {
 
     /** The part of the cost that is owed to other work, and that refusing work would reduce. */
     long queueing(Offer offer) {
-        return (long) (waitForCore(offer) + (offer.quote().getHasBytes() ? 0 : waitForLink(offer)));
+        boolean isLinkBusy = !offer.quote().getHasBytes() && path(offer).getNanosPerByte() < STALLED_NANOS_PER_BYTE;
+        return (long) (waitForCore(offer) + (isLinkBusy ? waitForLink(offer) : 0));
     }
 
     double waitForCore(Offer offer) {
