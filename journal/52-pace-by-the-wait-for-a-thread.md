@@ -73,15 +73,42 @@ the node's own queue. On four nodes of one core:
 
 Heavy functions are shed first, so what is accepted is lighter than what is sent, and more of it fits than the capacity says.
 
+The reference lab has not run the flood since. In its one run, 99% of refusals took under 40 ms, it was normal again after 1 s,
+and with one disk 20 times slower 99.8% were on time.
+
 ## Parked continuations
 
-Four in five calls were refused, and we guessed at the queue for workers. Most were in fact 503s: the benchmark stalled all of
-a disk's reads, storing the corpus had pushed the logs out of the page cache, and appending to a log first reads its page. Warming
-the logs first only put the freeze off by 8 s, so objects now get a device of their own. A real node whose disk stops reading may likewise stop committing.
+We guessed that functions waiting for memory made the queue for workers look long. They now give up their places, but that
+was not why most calls were refused.
+
+| Lab | Parked, of those sent | Why |
+|---|---|---|
+| Reference | 1,950 of 20,061 | 503s. The benchmark stalled all of a disk's reads, and appending to a log first reads its page. Objects now get a device of their own. A real node whose disk stops reading may likewise stop committing |
+| Three nodes, each holding everything | 3,070 of 4,957 | The rest were refused for lag |
+| Reference | 955 of 20,061 | 429s. Most of these calls pull, and we take it that pulls from stalled holders made the links look full |
+| Three storage and two compute nodes | 3,060 of 3,955 | A link that delivers next to nothing no longer counts as a queue. The compute nodes still refused for 4 to 6 s |
+
+The reference lab has not run since, so the 10,000 are not shown. No node passed 0.79 of its cap in these runs.
+
+## Where it stands
+
+Each campaign had eight cores to itself. The earlier figures are from another machine, and all are single runs.
+
+| Campaign | Accepted with a majority, and succeeded | Longest to an outcome | Object replies over 12 s |
+|---|---|---|---|
+| Seed 31, before | 11,601 of 11,749 | 45.3 s | 8 |
+| With the turnstile and the scheduler | 5,178 of 5,178 | 30.2 s | 0 |
+| And closing sooner while lagging | 6,365 of 6,366 | 23.2 s | 1 |
+| 650 clients a second, with flipped bits only, before | 18,663 of 18,881 | 22.9 s | 0 |
+| With the turnstile and the scheduler | 15,898 of 15,898 | 12.5 s | 14 |
+| Later | 15,008 of 15,008 | 10.7 s | 0 |
 
 ## The cost
 
 - A refusal of an object request, a look-up or a resend takes 1.25 s. Their clients would only ask again at once.
 - An object request has 7 s for the cluster, not 8, so that an error still comes within 10.
 - While a node lags, it gives up on an invocation up to 4 s sooner.
+- Fewer invocations succeeded in all than before, as the table shows. We have not separated that from the change of machine.
+- A function that writes a hundred times meets the lag 600 times. In a flood of those, all timed out. Pricing and refusing by
+  writes saves only some.
 - A shard whose own thread or log is the bottleneck, on a node with idle cores, raises no lag. Nothing sheds for it.
