@@ -5,15 +5,10 @@ import com.google.protobuf.Parser;
 
 /** A kind of call, declared once as a constant that both ends use. Its name, such as {@code map.sync}, is on the wire. */
 public record Rpc<Q extends MessageLite, R extends MessageLite>(
-        String name, Lane lane, Parser<Q> requests, Parser<R> replies, boolean isSheddable) {
+        String name, Lane lane, Parser<Q> requests, Parser<R> replies) {
 
     public static <Q extends MessageLite, R extends MessageLite> Rpc<Q, R> of(
             String name, Lane lane, Parser<Q> requests, Parser<R> replies) {
-        return new Rpc<>(name, lane, requests, replies, false);
-    }
-
-    /** For a call that brings a node more work. A node that is far behind refuses it as busy, without giving it a thread. */
-    public Rpc<Q, R> sheddable() {
-        return new Rpc<>(name, lane, requests, replies, true);
+        return new Rpc<>(name, lane, requests, replies);
     }
 }

@@ -12,13 +12,10 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,17 +26,13 @@ final class Services implements AutoCloseable {
     /** Charged for each call on top of its bytes, for its thread's stack. */
     private static final int CALL_OVERHEAD_BYTES = 4096;
 
-    /** A vote or an append crosses this node's queue several times, and must still beat an election timeout. */
-    private static final Duration FAR_BEHIND = Duration.ofMillis(100);
-
     private static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
 
     private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Map<Lane, Budget> budgets = new EnumMap<>(Lane.class);
-    private final Queue<Long> waitingSince = new ConcurrentLinkedQueue<>();
     private final Lag lag = new Lag();
-    private final ExecutorService threads;
-    private final LongSupplier nanoTime;
+    private final ExecutorService threads =
+            Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
 
     record Service<Q extends MessageLite, R extends MessageLite>(Rpc<Q, R> rpc, Handler<Parcel<Q>, Parcel<R>> handler) {
         Parcel<R> answer(Arrival request, Caller caller) throws CallFailed {
@@ -66,17 +59,6 @@ final class Services implements AutoCloseable {
     }
 
     Services(long inboundBytes, MeterRegistry metrics) {
-        this(
-                inboundBytes,
-                metrics,
-                Executors.newThreadPerTaskExecutor(
-                        Thread.ofVirtual().name("call").factory()),
-                System::nanoTime);
-    }
-
-    Services(long inboundBytes, MeterRegistry metrics, ExecutorService threads, LongSupplier nanoTime) {
-        this.threads = threads;
-        this.nanoTime = nanoTime;
         for (Lane lane : Lane.values()) {
             var budget = new Budget(lane.name().toLowerCase(Locale.ROOT), lane.shareOf(inboundBytes));
             budgets.put(lane, budget);
@@ -102,20 +84,11 @@ final class Services implements AutoCloseable {
         return service;
     }
 
-    Budget.Lease admit(Rpc<?, ?> rpc, long bytes) throws CallFailed.Refused {
-        if (rpc.isSheddable() && longestWaitNanos() > FAR_BEHIND.toNanos()) {
-            throw CallFailed.Refused.busy("this node is too far behind with its work");
-        }
-        Budget budget = Objects.requireNonNull(budgets.get(rpc.lane()));
+    Budget.Lease admit(Lane lane, long bytes) throws CallFailed.Refused {
+        Budget budget = Objects.requireNonNull(budgets.get(lane));
         return budget.tryTake(bytes + CALL_OVERHEAD_BYTES)
                 .orElseThrow(() ->
                         CallFailed.Refused.busy("no room for " + bytes + " bytes in the " + budget.name() + " lane"));
-    }
-
-    /** Of the calls that have arrived and have no thread yet. */
-    long longestWaitNanos() {
-        Long oldest = waitingSince.peek();
-        return oldest == null ? 0 : nanoTime.getAsLong() - oldest;
     }
 
     Lag lag() {
@@ -123,11 +96,7 @@ final class Services implements AutoCloseable {
     }
 
     void run(Runnable handler) {
-        waitingSince.add(nanoTime.getAsLong());
-        threads.execute(() -> {
-            waitingSince.poll();
-            handler.run();
-        });
+        threads.execute(handler);
     }
 
     /** Answers this node's own call on the caller's thread. Attachments are copied, so ownership is as over a socket. */

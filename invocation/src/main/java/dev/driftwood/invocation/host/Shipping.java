@@ -33,9 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /** Sends continuations to other nodes, and receives theirs. A receipt comes at once, before the function resumes. */
 public final class Shipping implements Courier {
-    private static final Rpc<Luggage, Receipt> SHIP = Rpc.of(
-                    "attempt.ship", Lane.CONTINUATION, Luggage.parser(), Receipt.parser())
-            .sheddable();
+    private static final Rpc<Luggage, Receipt> SHIP =
+            Rpc.of("attempt.ship", Lane.CONTINUATION, Luggage.parser(), Receipt.parser());
 
     /** A large heap travels with the other bulk, so that small continuations do not wait behind it. */
     private static final Rpc<Luggage, Receipt> SHIP_BULKY =

@@ -22,8 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Gives commands and queries, from other nodes or this one, to the replicas here. It forwards nothing. */
 public record RequestService(Host host, Replicas replicas) {
     static final Rpc<Request, Reply> PROPOSE = Rpc.of("group.propose", Lane.CONTROL, Request.parser(), Reply.parser());
-    static final Rpc<Request, Reply> QUERY = Rpc.of("group.query", Lane.CONTROL, Request.parser(), Reply.parser())
-            .sheddable();
+    static final Rpc<Request, Reply> QUERY = Rpc.of("group.query", Lane.CONTROL, Request.parser(), Reply.parser());
 
     private static final Logger log = LoggerFactory.getLogger(RequestService.class);
 

@@ -45,8 +45,6 @@ public final class Router {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
-    private static final Duration PAUSE_WHEN_BUSY = Duration.ofMillis(200);
-
     /** With less time than this, a command would only be left in doubt. */
     private static final Duration SHORTEST_USEFUL_TRY = Duration.ofMillis(5);
 
@@ -147,8 +145,6 @@ public final class Router {
                     obstacle = String.valueOf(failure.getMessage());
                     if (failure.mayHaveRun()) {
                         patience = deadline.atMost(patience.multipliedBy(2)).remaining();
-                    } else if (failure instanceof CallFailed.Refused refusal && refusal.isBusy()) {
-                        deadline.pause(PAUSE_WHEN_BUSY);
                     } else if (failure instanceof CallFailed.Refused && !node.equals(host.self())) {
                         host.maps().refreshFrom(node);
                     }
