@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.identity.NodeId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,22 @@ import org.junit.jupiter.api.io.TempDir;
 class ElectionsTest {
     @TempDir
     Path folder;
+
+    @Test
+    void aLeaderTakesWritesAgainWhenItsSuccessorHasDied() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).append("saved");
+            cluster.runUntil(() -> !cluster.node(1).localItems().isEmpty());
+            NodeId successor = cluster.node(1).id();
+            cluster.node(1).stop();
+
+            assertThat(Gates.handOver(cluster.node(0).replica().orElseThrow(), successor))
+                    .isFalse();
+
+            assertThat(cluster.node(0).append("later", Duration.ofSeconds(20))).isEqualTo(2);
+        }
+    }
 
     /** The test holds the lock as a vote or an append does while it saves a term to a slow disk. */
     @Test

@@ -162,7 +162,7 @@ final class Hush {
         return Timestamp.currentTime().addTimeMs(time.toMillis());
     }
 
-    private static LinkageError differs(ReflectiveOperationException cause) {
+    static LinkageError differs(ReflectiveOperationException cause) {
         return new LinkageError("this version of Ratis is built differently", cause);
     }
 }

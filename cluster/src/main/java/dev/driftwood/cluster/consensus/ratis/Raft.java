@@ -311,7 +311,11 @@ public final class Raft implements AutoCloseable {
                 calls.incrementAndGet(),
                 RatisTerms.peerId(successor),
                 HAND_OVER_TIMEOUT.toMillis());
-        return succeeds("hand over", () -> server.transferLeadershipAsync(request));
+        if (succeeds("hand over", () -> server.transferLeadershipAsync(request))) {
+            return true;
+        }
+        HandOvers.abandon(division);
+        return false;
     }
 
     /** Takes all of the log as committed, and stops listening to peers. Only an operator's word can justify that. */

@@ -1,0 +1,29 @@
+package dev.driftwood.cluster.consensus.ratis;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Ends a hand-over that has failed. Ratis 3.3.0 forgets to if it fails at once, as when the successor has just died. The
+ * leader would then refuse every write for as long as it led.
+ *
+ * <p>Why this is safe: it is what Ratis does when a hand-over times out. If the successor stands after all, that is an
+ * ordinary election.
+ */
+final class HandOvers {
+    private static final Field OF_SERVER = Hush.field(Hush.inner("RaftServerImpl"), "transferLeadership");
+    private static final Class<?> RESULT = Hush.inner("TransferLeadership$Result");
+    private static final Method COMPLETE = Hush.method(Hush.inner("TransferLeadership"), "complete", RESULT);
+    private static final Field FAILED = Hush.field(RESULT, "DIFFERENT_LEADER");
+
+    private HandOvers() {}
+
+    static void abandon(RaftServer.Division division) {
+        try {
+            COMPLETE.invoke(Hush.read(OF_SERVER, division), FAILED.get(null));
+        } catch (ReflectiveOperationException e) {
+            throw Hush.differs(e);
+        }
+    }
+}
