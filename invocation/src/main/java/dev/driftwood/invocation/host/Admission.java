@@ -98,6 +98,7 @@ public final class Admission {
                 .description(
                         "Invocations that were shed, by what was short: workers, memory, or the pace that lag allows")
                 .withRegistry(metrics);
+        List.of("workers", "memory", "pace").forEach(cause -> refusals.withTag("short_of", cause));
         unseenAt = longSince = lastLongAt = sheddingUntil = nanoTime.getAsLong();
     }
 
