@@ -35,4 +35,23 @@ One file for each key decision, with its options, numbers, failures and wrong gu
 - [31. Every carrier can be held at once](31-carriers-can-all-be-held.md)
 - [32. Placement: a cost model against a feedback rule](32-a-cost-model-against-a-feedback-rule.md)
 - [33. What the campaigns found](33-what-the-campaigns-found.md)
-- [34. Placement, measured](34-placement-measured.md)
+- [35. Acceptance rides with the first step](35-acceptance-rides-with-the-first-step.md)
+- [36. A second attempt before home asks for one](36-a-second-attempt-before-home-asks.md)
+- [37. Who gets the optimising compiler](37-who-gets-the-optimising-compiler.md)
+- [38. The tests of all modules share one queue](38-one-queue-for-all-tests.md)
+- [39. A thumbnail skips what it does not need](39-a-thumbnail-skips-what-it-does-not-need.md)
+- [40. A window beats a mapping](40-a-window-beats-a-mapping.md)
+- [41. First calls, and many functions](41-first-calls-and-many-functions.md)
+- [42. Six hundred nodes](42-six-hundred-nodes.md)
+- [43. What a commit costs, and how many commands share one](43-what-a-commit-costs.md)
+- [44. Quiet groups sleep](44-quiet-groups-sleep.md)
+- [45. Which waits can be removed, and two races that were real](45-which-waits-can-be-removed.md)
+- [46. A full link is not a slow holder](46-a-full-link-is-not-a-slow-holder.md)
+- [47. A shard freezes to split](47-a-shard-freezes-to-split.md)
+- [48. The oldest function goes first, and keeps its core](48-a-turn-keeps-its-core.md)
+- [49. The peer gets every doubt](49-the-peer.md)
+- [50. A viral object at full size](50-a-viral-object-at-full-size.md)
+- [51. What a small invocation costs](51-what-a-small-invocation-costs.md)
+- [52. Pace by the wait for a thread](52-pace-by-the-wait-for-a-thread.md)
+- [53. One node's true share](53-one-nodes-true-share.md)
+- [54. A few full nodes among many](54-a-few-full-nodes-among-many.md)
