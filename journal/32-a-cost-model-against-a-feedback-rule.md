@@ -53,3 +53,43 @@ tail".
 
 The cost is questions: up to three to the holders and two to others, for each leg on a busy cluster. A quiet cluster asks
 none, and then a holder that has just hung costs a function a second before it tries the next.
+
+## As it stands
+
+    ./driftwood bench placement --rows sweep,goodput,bytes,sheets,heap,change --goodput-rates 250mbit \
+        --warm-up 30 --measure 8 --probe 4 --probes 2
+
+One run in the reference lab, at "docs: witnesses that were lost and have returned cannot vouch for a copy". The machine was
+virtual and its host was busy. The nodes sped up throughout, so compare within a column and not along a row. All 41,810
+outputs were right, and none failed. Only `pull` and `route` refused calls. The feedback rule was not run again.
+
+| Saturated, a second | 100 Mbit/s | 250 Mbit/s | 1 Gbit/s | 10 Gbit/s | Goodput at 250 Mbit/s |
+|---|---|---|---|---|---|
+| `adaptive`, before the others and after them | 147, 154 | 160, 180 | 174, 187 | 191, 184 | 146 |
+| `ship` | 141 | 150 | 152 | 167 | 135 |
+| `pull` | 19.8 | 49.4 | 133 | 161 | 0 |
+| `route` | 117 | 141 | 163 | 168 | 0 |
+
+At 10 Gbit/s shipping gains next to nothing over pulling. What `adaptive` gains there is the compute nodes, which it keeps
+over 90% busy and `ship` 10%. Two probes find no goodput above 90% of saturation, and both `adaptive` and `ship` held that
+with every call on time. `route` is late with its contact sheets at any rate that was tried.
+
+![Bytes across racks](../docs/plots/placement-bytes.svg)
+![Waits by live state](../docs/plots/placement-heap.svg)
+
+| Figure | Aim | `adaptive` |
+|---|---|---|
+| Over `pull`, at 250 and 100 Mbit/s | 1.8 and 4 | 3.4 and 7.6 |
+| Over the best fixed policy, at the worst rate | 0.95 | 1.07 |
+| At 70% of `pull`'s capacity: bytes across racks, and p99 wait, over `pull`'s | 0.1 and 0.33 | 0.056 and 0.073 |
+| Contact sheets alone, over `route` | 1.5 | 5.4 |
+| Median wait over the better of `ship` and `pull`, at the worst size of heap | 1.15 | 1.07. 200 MiB never moved |
+| Back to 90% after the links slow down, and after they speed up | 10 s | 4 s each, the least that it can report |
+| Arca's case, over `pull` | 100 | **Not shown** |
+
+The ratios over `pull` and `route` grew mostly because a thumbnail became three times cheaper to compute, and no cheaper to
+pull. The steady figures for recovery were taken on colder nodes, which makes them easy. But the third stage also matched
+the first of the same run from its first second.
+
+Arca's case was last run in full before reads went straight into a function's memory, and reached 49.6. The run above ended
+before it gave a figure. Its warm-up, with one client a core, had reached 454 a second, and 100 times `pull` is about 750.

@@ -30,3 +30,20 @@ One server on two cores of a busy machine, three photos in four pulled over loop
 | That with 2 at once, and with 4 | 18.6, 18.5 | 18.6, 17.0 |
 
 Decoding is nearly all of it, and nothing here is outside the noise. We kept the third row.
+
+## The figures
+
+    ./driftwood bench peers --warm-up 30 --measure 6
+
+The reference lab, on the same commit and busy host as [placement's run](32-a-cost-model-against-a-feedback-rule.md), with
+Driftwood still warming up. All 26,817 outputs passed. sharp has no exactly-once protocol.
+
+| Thumbnails a second, in three rounds | Driftwood | sharp | The worst round | Aim |
+|---|---|---|---|---|
+| 250 Mbit/s | 247, 256, 261 | 74, 90, 80 | 2.85 | 2 |
+| Unshaped | 264, 256, 298 | 228, 223, 236 | 1.15 | 0.75 |
+
+Ours scored 40.1 dB in 9,468 bytes, and sharp's 39.3 dB in 9,671.
+
+The unshaped lead is the decoder's. Of Driftwood's 76 to 89 ms of CPU a call, 40 were the function's, while sharp took 101 to
+104 ms for everything. A run of 6 s is also hard on sharp behind thin links, where a pull can take 9 s.
