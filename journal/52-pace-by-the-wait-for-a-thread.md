@@ -73,8 +73,9 @@ the node's own queue. On four nodes of one core:
 
 Heavy functions are shed first, so what is accepted is lighter than what is sent, and more of it fits than the capacity says.
 
-The reference lab has not run the flood since. In its one run, 99% of refusals took under 40 ms, it was normal again after 1 s,
-and with one disk 20 times slower 99.8% were on time.
+In the reference lab, on a second machine and at a capacity of 90 a second, 112 a second were then on time over the whole
+flood. The worst 10 s had 70% of the capacity, which **misses** the 80%. 99% of refusals took under 61 ms, and it was normal
+again at once. With one disk 20 times slower, all were on time. That is one run, with the quick compiler only.
 
 ## Parked continuations
 
@@ -87,8 +88,9 @@ was not why most calls were refused.
 | Three nodes, each holding everything | 3,070 of 4,957 | The rest were refused for lag |
 | Reference | 955 of 20,061 | 429s. Most of these calls pull, and we take it that pulls from stalled holders made the links look full |
 | Three storage and two compute nodes | 3,060 of 3,955 | A link that delivers next to nothing no longer counts as a queue. The compute nodes still refused for 4 to 6 s |
+| Reference, with the quick compiler only | 12,000 of 20,061 | 14,183 succeeded, 5,396 were refused, and 482 failed as `timed_out`. None was late |
 
-The reference lab has not run since, so the 10,000 are not shown. No node passed 0.79 of its cap in these runs.
+No node passed 0.83 of its cap in these runs.
 
 ## Where it stands
 
