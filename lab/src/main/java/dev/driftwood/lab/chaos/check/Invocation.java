@@ -76,6 +76,15 @@ record Invocation(String id, List<Call> calls) {
                         .toList();
     }
 
+    /** The candidates that were never told that the key is another's, or all of them if each was. */
+    List<Invoke> winners() {
+        List<Invoke> unbeaten = candidates().stream()
+                .filter(candidate -> sends().noneMatch(send -> says(send, standing -> standing.status() == 409)
+                        && ((Invoke) send.request()).script().equals(candidate.script())))
+                .toList();
+        return unbeaten.isEmpty() ? candidates() : unbeaten;
+    }
+
     Violation breaks(Promise promise, String what) {
         return new Violation(
                 promise,

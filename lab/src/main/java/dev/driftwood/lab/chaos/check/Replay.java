@@ -42,7 +42,7 @@ final class Replay {
     static Optional<Replay> of(Invocation invocation) {
         return invocation
                 .outcome()
-                .flatMap(outcome -> invocation.candidates().stream()
+                .flatMap(outcome -> invocation.winners().stream()
                         .map(request -> new Replay(invocation, request, outcome))
                         .min(Comparator.comparingInt(replay -> replay.violations.size())));
     }

@@ -19,6 +19,7 @@ import dev.driftwood.lab.chaos.history.Reply.Saved;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request.Deploy;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
+import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.client.InvocationReply.Write;
 import java.util.List;
 import java.util.Set;
@@ -58,6 +59,23 @@ class InvocationChecksTest {
                 .after(5)
                 .call(APPENDER, APPENDED);
         assertThat(endingWithOneLine()).isEmpty();
+    }
+
+    @Test
+    void aFailuresWriteIsTheRivalsIfTheOtherGot409() {
+        assertThat(afterLosingToARival("a+rival")).isEmpty();
+    }
+
+    @Test
+    void aWriteByTheRequestThatGot409IsCaught() {
+        assertThat(afterLosingToARival(ID)).contains(Promise.ONCE);
+    }
+
+    private Set<Promise> afterLosingToARival(String line) {
+        Standing failed = standing(200, "failed", new Write(LOG, 1));
+        Invoke rival = probe("a+rival", step(APPEND, "a+rival", LOG), step(Action.TRAP, "", LOG));
+        story.call(APPENDER, SILENCE).call(rival, SILENCE).call(APPENDER, standing(409, "refused"));
+        return story.audit().find(ID, failed).endsAs(LOG, 1, line).broken();
     }
 
     @Test
