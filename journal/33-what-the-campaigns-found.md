@@ -1,7 +1,7 @@
 # What the campaigns found
 
-No history that was checked has shown a wrong answer, a repeated write or a stale read. One bug destroyed a
-cluster, three left a node or a shard stuck for good, and the rest cost time or failed work that should have succeeded.
+No history that was checked has shown a lost write, a repeated write or a stale read. One download had a wrong bit. One bug
+destroyed a cluster, four left a node or a shard stuck for good, and the rest cost time or failed work that should have succeeded.
 
 | Seed | What happened | Cause | Regression test |
 |---|---|---|---|
@@ -12,6 +12,21 @@ cluster, three left a node or a shard stuck for good, and the rest cost time or 
 | 15 | Three shards never finished replacing an emptied disk | Their leader was deposed in the middle of a change of members | `InterruptedMovesTest` |
 | 43 | A node that restarted under load never became ready | [Every carrier was held by a class's initialiser](31-carriers-can-all-be-held.md) | `SpareCarriersTest` |
 | 1, 17, 31, 650 | Cold or starved nodes accepted work that they then finished late or failed | [Admission did not see the whole load](29-a-cold-node-on-too-little-cpu.md) | `WorkerPoolTest`; only partly mended |
+| 31 | A get without a majority got its error after 14 s | The look-up and the first read each had a deadline of their own | None; seed 31 no longer shows it |
+| 2041 | A shard refused every write for 93 s with all three replicas up, until its leader happened to be killed | Its successor died during a hand-over. Ratis 3.3.0 never ends one that fails at once | `ElectionsTest` |
+| 3023 | Six shards lost their majority, and were revived by hand. The history showed no loss | A bit, flipped 30 s earlier in one table, was read 4 s after another node's old disk retired | Not mended: it is two lost disks |
+| 3100 | A download had one wrong bit | The bit flipped while the request was under way, and [a file is checked before the kernel sends it](14-large-reads-are-checked-and-then-sent-by-the-kernel.md) | Not mended |
+| 41, 2041, 3111 | Under churn near capacity, outcomes were late and too many failed | Saturated nodes were slow to elect and to commit | Not mended |
+
+**A load that missed its aim.** Gateways start a function before its acceptance only while resends are rare, and the load
+resends about a quarter of what it sends. Counted at one gateway, 3 of 265 waiting sends started early, so campaigns had all
+but ignored that path. Changing the load would have changed what every seed means. So there is a second one, `throngs`, under
+which all 358 did.
+
+**Three alarms were our own.** On nine machines, seeds 2110 and 2111 found four holders of a key, because the script that made
+the faults was still splitting shards during the audit. In seed 3140 two rivals fitted a failure's one write equally well, and
+the checker credited the one that had got 409; it now rules that one out. And a restarted node can log that it "has lost a
+file" that was replaced minutes before and rightly collected, which no check takes for a loss, but an operator would.
 
 **A wrong guess.** The first three long campaigns ran side by side on a host at a load of 200, and broke the checks of time.
 It was tempting to blame the host and loosen those. They stayed as they were, later campaigns got eight cores each, and
@@ -25,7 +40,8 @@ before the other two serve. A campaign whose cluster is stuck takes many minutes
 "Succeeded" is of the valid accepted invocations that had a majority all their life. "Longest" is from an invocation's first
 send to its outcome, through outages, refusals and the client's own timeouts. The rows before a7b5919, and seed 24,
 shared a busy host. The other campaigns of every kind had 40 clients a second, and six storage nodes in three racks, or for
-most even seeds five in five. The campaigns that are named by a rate had six nodes of one core each.
+most even seeds five in five. The campaigns that are named by a rate had six nodes of one core each, or five if they cut and paused. A
+campaign that is listed twice ran on two machines, or twice on one.
 
 | Commit | Seed | What | Calls | Faults | Longest | Succeeded | Broken |
 |---|---|---|---|---|---|---|---|
@@ -104,3 +120,55 @@ most even seeds five in five. The campaigns that are named by a rate had six nod
 | 9ef4026 | 1058 | all | 47,225 | 49 | 51 s | 100% | |
 | 9ef4026 | 1059 | all | 56,571 | 48 | 48 s | 100% | |
 | 9ef4026 | 1060 | all | 73,141 | 49 | 50 s | 100% | |
+| c234503 | 2041 | churn, 200 a second | 268,478 | 12 | 115 s | 94.46% | ANSWER, EXPLICIT, PROGRESS |
+| c234503 | 41 | churn, 200 a second | 567,814 | 12 | 120 s | 97.47% | ANSWER, EXPLICIT, PROGRESS |
+| c234503 | 2046 | churn, 140 a second | 89,451 | 12 | 42 s | 99.56% | ANSWER, PROGRESS |
+| c234503 | 300 | flips only, 300 a second | 345,398 | 5 | 99 s | 99.84% | PROGRESS |
+| e9102ea | 2001 | all, on five cores of a host at a load of 128 | 52,792 | 19 | 68 s | 99.12% | ANSWER, EXPLICIT, PROGRESS |
+| a858198 to 885c4dc | 2003 to 2005, 2010 to 2013 | all, five of them throngs | | 195 |  | 100% | |
+| 024cb9b | 250 | flips only, 250 a second | 59,575 | 7 | 22 s | 100% | |
+| 024cb9b | 350 | flips only, 350 a second | 139,704 | 4 | 79 s | 100% | EXPLICIT |
+| 024cb9b | 450 | flips only, 450 a second | 202,803 | 5 | 88 s | 100% | EXPLICIT |
+| 024cb9b | 650 | flips only, 650 a second | 304,241 | 8 | 113 s | 100% | |
+| 024cb9b | 31 | cuts and pauses, 600 a second | 193,209 | 14 | 85 s | 100% | EXPLICIT |
+| 024cb9b | 2032 | throngs, cuts and pauses, 300 a second | 239,502 | 12 | 97 s | 100% | |
+| 024cb9b | 2041 | churn, 200 a second | 173,152 | 18 | 101 s | 98.68% | ANSWER, PROGRESS |
+| 024cb9b | 2042 | throngs, churn, 100 a second | 111,906 | 18 | 50 s | 99.55% | EXPLICIT, PROGRESS |
+| 024cb9b | 2043 | power loss, cuts and old disks, 200 a second | 170,539 | 11 | 58 s | 99.98% | |
+| 024cb9b | 2044 | cuts, pauses and kills, 1 a second | 1,132 | 22 | 12 s | 100% | |
+| 024cb9b | 2045 | churn, 140 a second | 105,582 | 24 | 25 s | 100% | |
+| 024cb9b | 2110 | nine machines, 60 a second | 61,320 | 16 | 64 s | 100% | a false alarm |
+| 024cb9b | 2111 | nine machines, throngs, 60 a second | 111,281 | 16 | 62 s | 100% | a false alarm |
+| 885c4dc | 2041 | churn, 200 a second | 225,890 | 18 | 121 s | 97.33% | ANSWER, EXPLICIT, PROGRESS |
+| 885c4dc | 41 | churn, 200 a second | 77,493 | 24 | 12 s | 100% | |
+| 885c4dc | 2046 | churn, 140 a second | 53,421 | 24 | 8 s | 100% | |
+| 885c4dc | 300 | flips only, 300 a second | 80,569 | 12 | 11 s | 100% | |
+| 3031b6a | 3000 to 3022 | all, odd seeds throngs | 1,866,354 | 1,022 | 66 s | 100% | |
+| 3031b6a | 3023 | all, throngs, 40 a second | 332,212 | 21 | 151 s | 97.81% | ANSWER, BOUNDED, PROGRESS |
+| 3031b6a | 3100 | flips only, 650 a second | 229,534 | 6 | 80 s | 100% | |
+| 3031b6a | 3110 | flips only, 650 a second | 193,360 | 5 | 79 s | 100% | |
+| 3031b6a | 3101 | churn, 195 a second | 213,840 | 36 | 23 s | 99.99% | |
+| 3031b6a | 3111 | churn, 218 a second | 334,351 | 36 | 76 s | 99.34% | ANSWER, EXPLICIT, PROGRESS |
+| 3031b6a | 41 | churn, 200 a second | 395,174 | 36 | 122 s | 99.16% | ANSWER, EXPLICIT, PROGRESS |
+| 3031b6a | 31 | cuts and pauses, 600 a second | 182,085 | 14 | 122 s | 100% | |
+| 3031b6a | 31 | cuts and pauses, 600 a second | 195,545 | 14 | 86 s | 100% | EXPLICIT |
+| 3031b6a | 3131 | cuts and pauses, 600 a second | 195,890 | 12 | 114 s | 99.94% | |
+| 3031b6a | 3132 | throngs, cuts and pauses, 300 a second | 274,686 | 9 | 120 s | 99.99% | EXPLICIT |
+| 3031b6a | 3140 | power loss, cuts and old disks, 140 a second | 141,220 | 18 | 41 s | 100% | |
+| 3031b6a | 3120 | cuts, pauses and kills, 1 a second | 379 | 27 | 15 s | 100% | |
+| 3031b6a | 3200 | nine machines, 60 a second | 86,978 | 16 | 75 s | 100% | |
+| 3031b6a | 3201 | nine machines, throngs, 60 a second | 112,122 | 16 | 86 s | 99.98% | |
+| 9df5745 | 3000 to 3023 | all, odd seeds throngs | 2,012,732 | 1,076 | 58 s | 99.997% | EXPLICIT in 3021 |
+| 9df5745 | 3100 | flips only, 650 a second | 226,037 | 6 | 78 s | 100% | SAVED |
+| 9df5745 | 3110 | flips only, 650 a second | 213,192 | 5 | 76 s | 100% | |
+| 9df5745 | 3101 | churn, 168 a second | 182,216 | 42 | 33 s | 99.99% | |
+| 9df5745 | 3111 | churn, 168 a second | 176,730 | 36 | 28 s | 99.896% | PROGRESS |
+| 9df5745 | 41 | churn, 200 a second | 345,964 | 24 | 74 s | 99.43% | ANSWER, EXPLICIT, PROGRESS |
+| 9df5745 | 2041 | churn, 200 a second | 94,504 | 24 | 18 s | 100% | |
+| 9df5745 | 2041 | churn, 200 a second | 111,015 | 24 | 27 s | 100% | |
+| 9df5745 | 31 | cuts and pauses, 600 a second | 190,768 | 14 | 127 s | 100% | |
+| 9df5745 | 31 | cuts and pauses, 600 a second | 197,206 | 14 | 106 s | 100% | EXPLICIT |
+| 9df5745 | 3131 | cuts and pauses, 600 a second | 190,473 | 12 | 112 s | 100% | |
+| 9df5745 | 3140 | power loss, cuts and old disks, 140 a second | 166,132 | 18 | 50 s | 100% | a false alarm |
+| 9df5745 | 3300 | nine machines, 60 a second | 89,018 | 16 | 61 s | 100% | |
+| 9df5745 | 3301 | nine machines, throngs, 60 a second | 119,981 | 16 | 64 s | 99.96% | |
