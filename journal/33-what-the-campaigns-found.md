@@ -15,7 +15,7 @@ destroyed a cluster, four left a node or a shard stuck for good, and the rest co
 | 31 | A get without a majority got its error after 14 s | The look-up and the first read each had a deadline of their own | None; seed 31 no longer shows it |
 | 2041 | A shard refused every write for 93 s with all three replicas up, until its leader happened to be killed | Its successor died during a hand-over. Ratis 3.3.0 never ends one that fails at once | `ElectionsTest` |
 | 3023 | Six shards lost their majority, and were revived by hand. The history showed no loss | A bit, flipped 30 s earlier in one table, was read 4 s after another node's old disk retired | Not mended: it is two lost disks |
-| 3100 | A download had one wrong bit | The bit flipped while the request was under way, and [a file is checked before the kernel sends it](14-large-reads-are-checked-and-then-sent-by-the-kernel.md) | Not mended |
+| 3100 | A download had one wrong bit | The bit flipped while the request was under way, and [a file is checked before the kernel sends it](14-large-reads-are-checked-and-then-sent-by-the-kernel.md) | A download now sends the buffer that was checked |
 | 41, 2041, 3111 | Under churn near capacity, outcomes were late and too many failed | Saturated nodes were slow to elect and to commit | Not mended |
 
 **A load that missed its aim.** Gateways start a function before its acceptance only while resends are rare, and the load

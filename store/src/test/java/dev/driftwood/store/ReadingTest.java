@@ -11,7 +11,6 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.read.ObjectReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -89,23 +88,6 @@ class ReadingTest extends StoreScenario {
         assertThatThrownBy(() ->
                         a.store().read(NAME, 1, 0, ByteBuffer.allocate(1), Deadline.after(Duration.ofMillis(300))))
                 .isInstanceOf(StoreException.Unavailable.class);
-    }
-
-    @Test
-    void aRegionIsOfferedOnlyWhereTheLocalFileIsSound() throws IOException {
-        putOnAllThree(CONTENT);
-        a.flipBit(MIB + 1);
-
-        try (ObjectReader holder = a.store().reader(NAME, 1);
-                ObjectReader other = outsider.store().reader(NAME, 1)) {
-            assertThat(other.verifiedRegion(0, MIB, deadline())).isEmpty();
-            assertThat(holder.verifiedRegion(1, MIB, deadline())).isEmpty();
-            ObjectReader.Region end =
-                    holder.verifiedRegion(2 * MIB + 1, MIB, deadline()).orElseThrow();
-            ByteBuffer bytes = ByteBuffer.allocate(end.length());
-            end.file().read(bytes, end.position());
-            assertThat(bytes.flip()).isEqualTo(ByteBuffer.wrap(CONTENT, 2 * MIB + 1, 16));
-        }
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -25,10 +24,6 @@ final class Outbox {
         this.channel = channel;
         this.stall = stall;
         this.sent = channel.newSucceededFuture();
-    }
-
-    boolean isEncrypted() {
-        return channel.pipeline().get(SslHandler.class) != null;
     }
 
     /** Returns or throws only once Netty has let go of the messages, so they may borrow the caller's memory. */

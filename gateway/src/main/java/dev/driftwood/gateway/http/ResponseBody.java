@@ -1,13 +1,11 @@
 package dev.driftwood.gateway.http;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.DefaultFileRegion;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.function.Supplier;
 
@@ -39,23 +37,6 @@ public final class ResponseBody {
             sent = body.length;
             outbox.post(head.get(), new DefaultLastHttpContent(Unpooled.wrappedBuffer(body)));
         }
-    }
-
-    /** Whether {@link #transfer} may be used. Under TLS, every byte must pass through this process. */
-    public boolean takesFiles() {
-        return !outbox.isEncrypted();
-    }
-
-    /** Has the kernel send part of a file, without copying it. */
-    public void transfer(FileChannel file, long position, long count) throws IOException {
-        send(
-                new DefaultFileRegion(file, position, count) {
-                    @Override
-                    protected void deallocate() {
-                        // The file is the caller's to close.
-                    }
-                },
-                count);
     }
 
     boolean isComplete() {

@@ -8,7 +8,6 @@ import dev.driftwood.gateway.http.ResponseBody;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.read.ObjectReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -18,9 +17,6 @@ import java.util.Optional;
 
 /** {@code GET} and {@code HEAD} of an object. One look-up pins a version, and every byte sent belongs to it. */
 final class Downloads {
-    /** How much of a local file is checked before the kernel is asked to send it. */
-    private static final int REGION_BYTES = 1024 * 1024;
-
     private final Storage storage;
 
     Downloads(Storage storage) {
@@ -53,39 +49,13 @@ final class Downloads {
 
     private void send(Slice slice, ResponseBody body, Deadline toBegin) throws IOException {
         int bufferBytes = (int) Math.min(slice.length(), SliceChannel.BUFFER_BYTES);
-        // Admitted even if the file is here: once the head is out, it is too late to refuse.
         try (var _ = storage.admission().admit(bufferBytes)) {
-            long offset = body.takesFiles() ? sendLocalRegions(slice, body, toBegin) : slice.offset();
-            if (offset < slice.end()) {
-                var rest = new Slice(slice.object(), offset, slice.end() - offset);
-                sendCopies(rest, body, bufferBytes, offset == slice.offset() ? toBegin : Api.deadline());
-            }
+            sendChecked(slice, body, bufferBytes, toBegin);
         }
     }
 
-    /** Sends what lies in sound files on this node, and returns the offset of the first byte that does not. */
-    private long sendLocalRegions(Slice slice, ResponseBody body, Deadline toBegin) throws IOException {
-        long offset = slice.offset();
-        try (ObjectReader reader =
-                storage.store().reader(slice.object().name(), slice.object().version())) {
-            while (offset < slice.end()) {
-                int wanted = (int) Math.min(REGION_BYTES, slice.end() - offset);
-                Optional<ObjectReader.Region> region =
-                        reader.verifiedRegion(offset, wanted, offset == slice.offset() ? toBegin : Api.deadline());
-                if (region.isEmpty()) {
-                    break;
-                }
-                body.transfer(
-                        region.get().file(),
-                        region.get().position(),
-                        region.get().length());
-                offset += region.get().length();
-            }
-        }
-        return offset;
-    }
-
-    private void sendCopies(Slice slice, ResponseBody body, int bufferBytes, Deadline toBegin) throws IOException {
+    /** It sends the very bytes that were checked. A file that the kernel sent could be damaged after its check. */
+    private void sendChecked(Slice slice, ResponseBody body, int bufferBytes, Deadline toBegin) throws IOException {
         ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(bufferBytes);
         try (var source = new SliceChannel(storage.store(), List.of(slice), toBegin)) {
             ByteBuffer buffer = memory.nioBuffer(0, bufferBytes);

@@ -112,11 +112,6 @@ public final class CheckedFile implements AutoCloseable {
         return PageCache.holds(channel, offset, length);
     }
 
-    /** For sending ranges that {@link #verify} has just passed. */
-    public FileChannel channel() {
-        return channel;
-    }
-
     /** Reads whole blocks straight into place if it can, else a part of one block. Returns how many bytes it read. */
     private int readStep(long offset, ByteBuffer into) throws IOException {
         int skip = (int) (offset % BLOCK_BYTES);

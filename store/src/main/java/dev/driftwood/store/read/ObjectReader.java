@@ -3,8 +3,6 @@ package dev.driftwood.store.read;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.object.StoreException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.util.Optional;
 
 /** Reads one version of one object. Every byte is checked against its checksum. For one thread at a time. */
 public interface ObjectReader extends AutoCloseable {
@@ -17,15 +15,6 @@ public interface ObjectReader extends AutoCloseable {
      */
     int read(long offset, ByteBuffer into, Deadline deadline);
 
-    /**
-     * Checks up to {@code length} bytes from {@code offset} on and says where they lie on this node's disk, so that the
-     * kernel can send them. Empty if they are not in a sound local file: use {@link #read} then.
-     */
-    Optional<Region> verifiedRegion(long offset, int length, Deadline deadline);
-
     @Override
     void close();
-
-    /** The channel belongs to the reader, and stays open until the reader's next call. */
-    record Region(FileChannel file, long position, int length) {}
 }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Serves each chunk from the first place that has it sound: the shard's table, this node's disk, another node. */
@@ -32,10 +31,6 @@ final class VersionReader implements ObjectReader {
     private long lastEnd = -1;
 
     private record Opened(StoredFile file, CheckedFile bytes) {}
-
-    private interface LocalRead {
-        void from(CheckedFile file) throws IOException;
-    }
 
     VersionReader(Readers node, Versions.Pin pin) {
         this.node = node;
@@ -80,25 +75,9 @@ final class VersionReader implements ObjectReader {
         return length;
     }
 
-    @Override
-    public Optional<Region> verifiedRegion(long offset, int maxLength, Deadline deadline) {
-        Layout here = layoutAt(offset, deadline);
-        if (offset >= here.size() || !here.extentAt(offset).hasFile()) {
-            return Optional.empty();
-        }
-        Extent extent = here.extentAt(offset);
-        long within = offset - extent.getOffset();
-        int length = (int) Math.min(maxLength, here.remainingIn(extent, offset));
-        return readLocally(extent.getFile(), within, length, false, file -> file.verify(within, length))
-                .map(file -> new Region(file.channel(), within, length));
-    }
-
     private void readFile(StoredFile file, long offset, ByteBuffer into, long expectedEnd, Deadline deadline) {
         int length = into.remaining();
-        LocalRead read = local -> local.read(offset, into);
-        for (boolean insist = false;
-                readLocally(file, offset, length, insist, read).isEmpty();
-                insist = true) {
+        for (boolean insist = false; !readLocally(file, offset, into, insist); insist = true) {
             // A holder that turns to others for one chunk will probably have the next.
             if (!node.shards().isHere(key)) {
                 long wholeChunksEnd =
@@ -116,28 +95,28 @@ final class VersionReader implements ObjectReader {
         }
     }
 
-    /** Returns the file if the read succeeded. Unless it insists, it does not queue at a slow disk. */
-    private Optional<CheckedFile> readLocally(
-            StoredFile file, long offset, int length, boolean insist, LocalRead read) {
+    /** Returns whether the read succeeded. Unless it insists, it does not queue at a slow disk. */
+    private boolean readLocally(StoredFile file, long offset, ByteBuffer into, boolean insist) {
+        int length = into.remaining();
         try {
             if (opened == null || !opened.file().equals(file)) {
                 close();
                 if (!node.shards().isHere(key)) {
-                    return Optional.empty();
+                    return false;
                 }
                 opened = new Opened(file, node.shelf().open(file));
             }
             CheckedFile bytes = opened.bytes();
             DiskPace.Exemption exempt = () -> insist || bytes.isInPageCache(offset, length);
-            if (!node.shelf().pace().tryRead(exempt, () -> read.from(bytes))) {
-                return Optional.empty();
+            if (!node.shelf().pace().tryRead(exempt, () -> bytes.read(offset, into))) {
+                return false;
             }
             node.readHere().increment(length);
-            return Optional.of(bytes);
+            return true;
         } catch (IOException failure) {
             node.losses().report(file, failure);
             close();
-            return Optional.empty();
+            return false;
         }
     }
 
