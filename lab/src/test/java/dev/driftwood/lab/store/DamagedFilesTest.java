@@ -53,6 +53,19 @@ class DamagedFilesTest {
         assertThat(reader.metric("damaged_files_total")).isPositive();
     }
 
+    @Test
+    void aBitThatFlipsDuringADownloadDoesNotReachTheClient() throws IOException {
+        byte[] content = box.putOnEveryHolder("midway", MIB);
+        var download = reader.node().url().resolve("/box/midway").toURL().openConnection();
+        download.setRequestProperty(
+                "Authorization", "Bearer " + cluster.client().token());
+
+        try (var body = download.getInputStream()) {
+            reader.flipBit(content, MIB - 1);
+            assertThat(body.readAllBytes()).isEqualTo(content);
+        }
+    }
+
     /** Its own thread reads the file into its own memory, where the damage must not stay. */
     @Test
     void aFunctionThatStreamsOverAFlippedBitSeesOnlySoundBytes() throws IOException {
