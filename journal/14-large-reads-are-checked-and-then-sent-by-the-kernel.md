@@ -1,4 +1,4 @@
-# A large read is checked in user space, and then sent by the kernel
+# A large read was checked and then sent by the kernel, and is now copied
 
 ## The problem
 
@@ -63,3 +63,12 @@ promise. So the figure depends on how fast the machine's memory is beside its ne
 
 At the benchmark's own size, with the optimising compiler, five runs gave 58%, 64%, 78%, 82% and 94%, in that order. During the
 first two, tests and another benchmark ran on three of the client's four cores. The fourth was under a profiler, where the JIT took 5% to 8%.
+
+## Later still: this was unsafe
+
+A campaign flipped a bit in a file while it was being downloaded, and the client got it. The kernel sends the page cache's own
+pages, so anything that changes them between the check and the client's read goes out unchecked. A download now sends the buffer
+that it checked ("gateway, store: a download sends the bytes that were checked, and not the file").
+
+On a nearly idle host the figure fell from 85% to **52%**, one run of each. So the goal is missed. Not yet tried: smaller buffers
+that stay in the processor's cache, and reading the next while the last is sent.

@@ -85,11 +85,12 @@ with every call on time. `route` is late with its contact sheets at any rate tha
 | Contact sheets alone, over `route` | 1.5 | 5.4 |
 | Median wait over the better of `ship` and `pull`, at the worst size of heap | 1.15 | 1.07. 200 MiB never moved |
 | Back to 90% after the links slow down, and after they speed up | 10 s | 4 s each, the least that it can report |
-| Arca's case, over `pull` | 100 | **Not shown** |
+| Arca's case, over `pull` | 100 | **77.6**, a miss |
 
 The ratios over `pull` and `route` grew mostly because a thumbnail became three times cheaper to compute, and no cheaper to
 pull. The steady figures for recovery were taken on colder nodes, which makes them easy. But the third stage also matched
 the first of the same run from its first second.
 
-Arca's case was last run in full before reads went straight into a function's memory, and reached 49.6. The run above ended
-before it gave a figure. Its warm-up, with one client a core, had reached 454 a second, and 100 times `pull` is about 750.
+Arca's case ran by itself on another host, with `--rows arca --warm-up 90 --measure 10`: 757 a second against 9.8. It was 49.6
+before reads went straight into a function's memory. Of the 24 ms of CPU that a call takes, the function has 4.8, and the rest is
+[what any small invocation costs](51-what-a-small-invocation-costs.md), with its three commits. Arca discards its results.

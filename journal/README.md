@@ -15,7 +15,7 @@ One file for each key decision, with its options, numbers, failures and wrong gu
 - [11. Codecs are compiled for the JIT's warm-up, not its peak](11-codecs-are-compiled-for-the-jit.md)
 - [12. A large progressive JPEG keeps only its averages](12-a-progressive-jpeg-keeps-only-its-averages.md)
 - [13. The native build is both the yardstick and the oracle](13-the-native-build-is-yardstick-and-oracle.md)
-- [14. A large read is checked in user space, and then sent by the kernel](14-large-reads-are-checked-and-then-sent-by-the-kernel.md)
+- [14. A large read was checked and then sent by the kernel, and is now copied](14-large-reads-are-checked-and-then-sent-by-the-kernel.md)
 - [15. What an idle node spends its time on](15-what-an-idle-node-does.md)
 - [16. A multipart upload is made of ordinary objects](16-multipart-uploads-are-ordinary-objects.md)
 - [17. Keys have no stored secrets, and revoking one waits](17-keys-without-stored-secrets.md)
