@@ -49,3 +49,26 @@ So we built the native engine, which compiles once for the cluster, and placemen
 cb81f83, one run with `--warm-up 45` gave a goodput of 55.2 a second, or 26.7% of native, and 77.8 saturated. The median
 sheet waited 1.9 times its native time. At 057d14c, one run with `--warm-up 90` gave 80.8, or 41.5% of native, and 96.5
 saturated. Neither was steady yet, and neither was timed alternately with the baseline.
+
+## Against it, alternately
+
+    ./driftwood bench media --short --unshaped --objects 60 --warm-up 60 --probes 3 --probe 6   # and a reported run of 12 s
+
+The baseline and 7ca91fc took turns on one quiet 32-core machine, each with its own benchmark code and a new seed. No output
+was wrong, and nothing was refused or failed.
+
+| | Goodput | Saturated | Native limit | Goodput over native |
+|---|---|---|---|---|
+| Baseline | 3.6, 5.0, 4.9 | 26.3, 22.1, 15.8 | 212, 193, 184 | 1.7%, 2.6%, 2.7% |
+| 7ca91fc | 181, 173, 170 | 195, 190, 186 | 454, 424, 396 | 39.9%, 40.9%, 42.9% |
+
+That is 35 times, and unfair: a minute of warm-up leaves the baseline far colder than in the runs above. **Against those it is
+about 11 times.** No run was steady. The native limit doubled because the yardstick has [the same new decoder](39-a-thumbnail-skips-what-it-does-not-need.md).
+
+| Step | Goodput afterwards, in separate runs |
+|---|---|
+| The baseline | 16 |
+| The native engine, and placement that weighs queues | 55 to 81 |
+| The decoder, [three commits for four](35-acceptance-rides-with-the-first-step.md), [cheaper commits](43-what-a-commit-costs.md) and [reads into a function's memory](40-a-window-beats-a-mapping.md) | 170 to 181 |
+
+The last row's changes were not timed apart in this lab. Their own entries give what each saved, and the decoder is most of it.
