@@ -110,7 +110,11 @@ public final class Clients {
     }
 
     Reply list(Target node, String prefix) {
-        return list(node, prefix, "", (_, last) -> "&start-after=" + last.substring(last.indexOf('/') + 1));
+        return list(
+                node,
+                prefix,
+                "",
+                (_, last) -> "&start-after=" + DriftwoodClient.escape(last.substring(last.indexOf('/') + 1)));
     }
 
     Reply listInPages(Target node, String prefix, int pageKeys) {
