@@ -23,9 +23,10 @@ resends about a quarter of what it sends. Counted at one gateway, 3 of 265 waiti
 but ignored that path. Changing the load would have changed what every seed means. So there is a second one, `throngs`, under
 which all 358 did.
 
-**Three alarms were our own.** On nine machines, seeds 2110 and 2111 found four holders of a key, because the script that made
+**Four alarms were our own.** On nine machines, seeds 2110 and 2111 found four holders of a key, because the script that made
 the faults was still splitting shards during the audit. In seed 3140 two rivals fitted a failure's one write equally well, and
-the checker credited the one that had got 409; it now rules that one out. And a restarted node can log that it "has lost a
+the checker credited the one that had got 409; it now rules that one out. At ab960be two campaigns saw a key listed twice, because
+the client did not escape a `+` in `start-after`. And a restarted node can log that it "has lost a
 file" that was replaced minutes before and rightly collected, which no check takes for a loss, but an operator would.
 
 **A wrong guess.** The first three long campaigns ran side by side on a host at a load of 200, and broke the checks of time.
@@ -172,3 +173,7 @@ campaign that is listed twice ran on two machines, or twice on one.
 | 9df5745 | 3140 | power loss, cuts and old disks, 140 a second | 166,132 | 18 | 50 s | 100% | a false alarm |
 | 9df5745 | 3300 | nine machines, 60 a second | 89,018 | 16 | 61 s | 100% | |
 | 9df5745 | 3301 | nine machines, throngs, 60 a second | 119,981 | 16 | 64 s | 99.96% | |
+| ab960be | 3100 | flips only, 650 a second | 355,903 | 16 | 51 s | 100% | a false alarm |
+| ab960be | 31 | cuts and pauses, 600 a second | 172,702 | 14 | 72 s | 100% | a false alarm |
+| ab960be | 3400 | throngs, flips only, 60 a second | 34,929 | 20 | 3 s | 100% | |
+| ab960be | 3401 to 3403 | all, 3402 throngs | 77,320 | 59 | 32 s | 100% | |
