@@ -59,6 +59,9 @@ After a pause, 5,500 threads stood at two `synchronized` methods, their 6,200 co
 The parts that can be on the heap still add up to about 37% of `memory`, against a heap of 25%. `OverloadTest` presses on all
 of them at once and the node lives. That is evidence, and no proof.
 
+A later run of that test did exhaust the heap, while it copied an output of 16 MiB. The heap is now 33% of `memory`. That is more
+slack and still no bound: the budgets should be made to fit it, and `bench parked`, which peaked at 82% of its cap, run again.
+
 ## Ten times the capacity
 
 In the reference lab 139 calls a second succeeded, of a capacity of 150, but only 2% of the capacity was on time. A gateway let
