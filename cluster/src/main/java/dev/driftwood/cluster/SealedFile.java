@@ -42,7 +42,8 @@ public record SealedFile(Path path, int format) {
         }
         if (file.getInt(0) != format) {
             throw new IOException(
-                    "%s has format %d, and this release knows only format %d. Run the release that wrote it"
+                    ("%s has format %d, and this release knows only format %d. Nothing was changed. Run the release"
+                                    + " that wrote this data folder, or start with an empty one")
                             .formatted(path, file.getInt(0), format));
         }
         return Optional.of(Arrays.copyOfRange(file.array(), Integer.BYTES, end));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.FileTree;
+import dev.driftwood.cluster.FormatVersion;
 import dev.driftwood.cluster.SealedFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Identity {
     private static final Logger log = LoggerFactory.getLogger(Identity.class);
-    private static final int FORMAT = 1;
+    private static final int FORMAT = FormatVersion.current().number();
 
     private final NodeId id;
     private final Path stateDir;
@@ -43,7 +44,10 @@ public final class Identity {
         this.isNew = isNew;
     }
 
-    /** Takes up the folder's identity, or makes one. Sets aside what an earlier member left. */
+    /**
+     * Takes up the folder's identity, or makes one. Sets aside what an earlier member left. The identity is sealed with
+     * the {@link FormatVersion}, so a folder of another version is refused here, before anything in it is changed.
+     */
     public static Identity open(Path dataDir, String name) throws IOException {
         Path members = Files.createDirectories(dataDir.resolve("members"));
         try (var listing = Files.list(members)) {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.map;
 
+import dev.driftwood.cluster.FormatVersion;
 import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.wire.MapUpdate;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MapCache implements Transport.Directory {
     private static final Logger log = LoggerFactory.getLogger(MapCache.class);
-    private static final int FORMAT = 1;
+    private static final int FORMAT = FormatVersion.current().number();
 
     /** A peer that has one of the last few maps is sent only the difference. */
     private static final int REMEMBERED_MAPS = 8;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.FormatVersion;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.tls.PeerSession;
 import dev.driftwood.cluster.transport.wire.Challenge;
@@ -42,7 +43,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     /** One end of a connection. */
     record Party(NodeId node, Address address) {}
 
-    private static final int PROTOCOL = 1;
+    private static final int PROTOCOL = FormatVersion.current().number();
     private static final int NONCE_BYTES = 16;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final SecureRandom RANDOM = new SecureRandom();

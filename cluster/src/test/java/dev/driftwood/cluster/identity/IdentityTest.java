@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.identity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -64,5 +65,16 @@ class IdentityTest {
         new SealedFile(Identity.open(disk, "s0").stateDir().resolve("identity"), 99).replace(new byte[3]);
 
         assertThatIOException().isThrownBy(() -> Identity.open(disk, "s0")).withMessageContaining("format 99");
+    }
+
+    @Test
+    void aFolderFromBeforeFormatsWereFingerprintedIsRefusedAndLeftAsItIs() throws IOException {
+        Path member = Files.createDirectories(disk.resolve("members/s0-00c0ffee12345678"));
+        new SealedFile(member.resolve("identity"), 1).replace("s0-00c0ffee12345678".getBytes(UTF_8));
+
+        assertThatIOException()
+                .isThrownBy(() -> Identity.open(disk, "s0"))
+                .withMessageContainingAll("has format 1", "Run the release that wrote this data folder");
+        assertThat(member.resolve("identity")).exists();
     }
 }

@@ -1,0 +1,42 @@
+package dev.driftwood.cluster;
+
+/**
+ * One number for everything that a node writes to its disk or sends to a peer: schemas, table rows, the layouts and
+ * names of files, and continuations. There is one number because a log entry is a message and a file at once.
+ *
+ * <p>A node seals the number into its data folder and states it in every handshake, and it refuses a folder or a peer
+ * that has another. Versions are only ever appended. {@code FormatVersionTest} fails when a format differs from the
+ * last version's fingerprint, and prints the line to append.
+ */
+public enum FormatVersion {
+    V1("", "Every commit from before formats were fingerprinted, although their formats differ"),
+    V2("489e28fe5efe", "The first version with a fingerprint"),
+    ;
+
+    private final String fingerprint;
+    private final String change;
+
+    FormatVersion(String fingerprint, String change) {
+        this.fingerprint = fingerprint;
+        this.change = change;
+    }
+
+    /** The only version that this release reads and writes. */
+    public static FormatVersion current() {
+        return values()[values().length - 1];
+    }
+
+    public int number() {
+        return Integer.parseInt(name().substring(1));
+    }
+
+    /** A hash of this version's number and of the definitions of its formats. */
+    public String fingerprint() {
+        return fingerprint;
+    }
+
+    /** How this version differs from the one before. */
+    public String change() {
+        return change;
+    }
+}
