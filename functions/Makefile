@@ -2,22 +2,26 @@
 #
 #   make all      BUILD/functions/NAME.wasm, on codecs compiled from Debian's source packages
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
+#
+# WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
 
 BUILD ?= $(abspath ../build)
 FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))
 
 # The codecs of each function, in the order of linking.
 CODECS_contact_sheet := jpeg spng z webp
-CODECS_preview := jpeg ffmpeg
+CODECS_preview := jpeg ffmpeg dav1d
 CODECS_sample := z
 CODECS_thumbnail := jpeg spng z webp
 CODECS_transcode := FLAC opusenc opus mp3lame
 
 # Codecs whose headers another codec needs, further files of a recipe, and libraries that are not named after their codec.
+NEEDS_ffmpeg := dav1d
 NEEDS_spng := z
 NEEDS_opusenc := opus
+EXTRAS_dav1d := codecs/single_thread/pthread.h
 EXTRAS_opusenc := codecs/inner_product.h
-LIBRARIES_ffmpeg := avformat avcodec avutil
+LIBRARIES_ffmpeg := avformat avcodec swresample avutil
 libraries = $(foreach codec,$(CODECS_$1),$(addprefix -l,$(or $(LIBRARIES_$(codec)),$(codec))))
 
 # The codecs whose headers each folder of media/ includes.
@@ -34,7 +38,12 @@ native: $(FUNCTIONS:%=$(BUILD)/native/%)
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/driftwood/codecs
 CODECS := ffmpeg $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
 COMMON_RECIPE := codecs/build codecs/toolchain.mk codecs/plain.mk /etc/os-release
-hash = $(shell cat $(COMMON_RECIPE) $(patsubst %,codecs/%.mk,$1 $(NEEDS_$1)) $(EXTRAS_$1) | sha256sum | cut -c -12)
+PATENTED := h264 hevc aac
+$(if $(filter-out $(PATENTED),$(WITHOUT)),$(error WITHOUT may only name these: $(PATENTED)))
+export WITHOUT
+OPTIONS_ffmpeg := $(sort $(WITHOUT))
+hash = $(shell { cat $(COMMON_RECIPE) $(patsubst %,codecs/%.mk,$1 $(NEEDS_$1)) $(EXTRAS_$1) && printf '$(OPTIONS_$1)'; } \
+  | sha256sum | cut -c -12)
 $(foreach codec,$(CODECS),$(eval PREFIX_$(codec) := $(CACHE)/$(codec)-$(call hash,$(codec))))
 prefixes = $(foreach codec,$1,$(PREFIX_$(codec)))
 
@@ -48,13 +57,19 @@ $(foreach codec,$(CODECS),$(eval $(call codec_rule,$(codec))))
 
 MEDIA := $(patsubst %.c,%.o,$(wildcard media/*/*.c))
 CFLAGS := -std=gnu2x -O2 -ffp-contract=off -Wall -Wextra -Werror -Imedia
-RULES := Makefile $(wildcard sdk/* media/*/*.h codecs/*)
+CFLAGS += $(WITHOUT:%=-DWITHOUT_%)
+OPTIONS := $(BUILD)/objects/without-$(subst $() ,-,$(sort $(WITHOUT)))
+RULES := Makefile $(OPTIONS) $(wildcard sdk/* media/*/*.h codecs/*)
 WASM := $(BUILD)/objects/wasm
 NATIVE := $(BUILD)/objects/native
 
 .SECONDEXPANSION:
-.SECONDARY:
+.SECONDARY: $(foreach kind,$(WASM) $(NATIVE),$(MEDIA:%=$(kind)/%)) $(FUNCTIONS:%=$(NATIVE)/shipped/%.o) $(NATIVE)/native/host.o
 .DELETE_ON_ERROR:
+
+# This file's name holds the options, so that everything is built again when they change.
+$(OPTIONS):
+	mkdir -p $(@D) && rm -f $(@D)/without-* && touch $@
 
 $(WASM)/media/%.o: media/%.c $(RULES) | $$(call prefixes,$$(INCLUDES_$$(*D)))
 	mkdir -p $(@D)

@@ -4,6 +4,7 @@
 
 #include "clip/frame.h"
 #include "clip/mp4.h"
+#include "io/ffmpeg.h"
 #include "picture/decoders.h"
 
 enum { MAX_FRAME_PIXELS = 4096 * 2304 };
@@ -27,7 +28,7 @@ static bool has_frame(const search *self) { return self->best->buf[0] != NULL; }
 static AVCodecContext *open_decoder(mp4 *file) {
   const AVCodecParameters *track = file->video->codecpar;
   require_decodable_size(&file->source, track->width, track->height, MAX_FRAME_PIXELS);
-  const AVCodec *h264 = avcodec_find_decoder(AV_CODEC_ID_H264);
+  const AVCodec *h264 = h264_decoder();
   AVCodecContext *decoder = avcodec_alloc_context3(h264);
   mp4_check(file, decoder == NULL ? AVERROR(ENOMEM) : avcodec_parameters_to_context(decoder, track));
   decoder->max_pixels = MAX_FRAME_PIXELS;

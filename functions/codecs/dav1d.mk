@@ -1,0 +1,24 @@
+PACKAGE := dav1d
+
+# Each file named *_tmpl.c is compiled twice: for pixels of 8 bits, and for those of 10 or 12.
+TEMPLATES := $(wildcard src/*_tmpl.c)
+SOURCES := $(filter-out $(TEMPLATES),$(wildcard src/*.c)) $(TEMPLATES:.c=.8.c) $(TEMPLATES:.c=.16.c)
+HEADERS := include/dav1d
+FLAGS := -I. -Iinclude -Iinclude/dav1d -I$(dir $(firstword $(MAKEFILE_LIST)))single_thread -D_GNU_SOURCE -fno-math-errno
+include plain.mk
+
+$(SOURCES:.c=.o): config.h
+
+%.8.c: %.c
+	printf '#define BITDEPTH 8\n#include "$<"\n' >$@
+%.16.c: %.c
+	printf '#define BITDEPTH 16\n#include "$<"\n' >$@
+
+# This stands in for what Meson would generate. There is no log, as in ffmpeg.mk.
+API := $(subst ., ,$(shell sed -n "s/^dav1d_soname_version *= '\(.*\)'/\1/p" meson.build))
+config.h:
+	echo '#define DAV1D_VERSION ""' >vcs_version.h
+	[ ! -f include/dav1d/version.h.in ] || sed -e 's/@.*MAJOR@/$(word 1,$(API))/' -e 's/@.*MINOR@/$(word 2,$(API))/' \
+	  -e 's/@.*PATCH@/$(word 3,$(API))/' include/dav1d/version.h.in >include/dav1d/version.h
+	printf '#define %s 1\n' CONFIG_8BPC CONFIG_16BPC HAVE_POSIX_MEMALIGN HAVE_UNISTD_H HAVE_SYS_TYPES_H >$@
+	printf '#define %s 0\n' CONFIG_LOG HAVE_ASM ENDIANNESS_BIG >>$@
