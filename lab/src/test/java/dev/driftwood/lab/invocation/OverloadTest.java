@@ -95,12 +95,15 @@ class OverloadTest {
         DriftwoodClient node = node(0);
         byte[] file = new byte[6 << 20];
         byte[] value = new byte[60 << 10];
-        String padding = "x".repeat(60 << 10);
+        String padding = " ".repeat(60 << 10);
         var sample = Map.of("source", "test/source", "offset", 0, "length", 2 << 20, "live_state_kib", 1024);
         List<IntConsumer> clients = new ArrayList<>();
         add(clients, 96, i -> node(i).put("test/file-" + i, file));
         add(clients, 300, i -> node(i).put("test/value-" + i, value));
-        add(clients, 900, i -> node.invoke("append", Map.of("key", "test/own-" + i, "line", "a", "x", padding)));
+        add(
+                clients,
+                900,
+                i -> node.invoke("append", "{\"key\": \"test/own-" + i + "\"," + padding + "\"line\": \"a\"}"));
         add(clients, 200, _ -> node.invoke("sample", sample));
         add(clients, 12, i -> node.invoke("hoard", Map.of("key", "test/hoard-" + i, "mib", 16)));
         add(clients, 100, _ -> node.get("test/source"));
