@@ -90,6 +90,12 @@ int dw_host_write(const char *key, size_t key_length, const void *bytes, size_t 
   return store(key, key_length, bytes, length, O_TRUNC, info);
 }
 
+// A file has no content type to keep.
+int dw_host_write_typed(const char *key, size_t key_length, const void *bytes, size_t length, int64_t condition,
+                        dw_info *info, const char *, size_t) {
+  return dw_host_write(key, key_length, bytes, length, condition, info);
+}
+
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info) {
   return store(key, key_length, bytes, length, O_APPEND, info);
 }

@@ -55,11 +55,14 @@ DW_IMPORT(close) void dw_host_close(int descriptor);
 DW_IMPORT(list)
 size_t dw_host_list(const char *prefix, size_t prefix_length, const char *after, size_t after_length,
                     dw_entry *entries, size_t limit);
-/* These four return zero, DW_HOST_MISSING or DW_HOST_CONDITION_FAILED. */
+/* These five return zero, DW_HOST_MISSING or DW_HOST_CONDITION_FAILED. */
 DW_IMPORT(stat) int dw_host_stat(const char *key, size_t key_length, dw_info *info);
 DW_IMPORT(write)
 int dw_host_write(const char *key, size_t key_length, const void *bytes, size_t length, int64_t condition,
                   dw_info *info);
+DW_IMPORT(write_typed)
+int dw_host_write_typed(const char *key, size_t key_length, const void *bytes, size_t length, int64_t condition,
+                        dw_info *info, const char *content_type, size_t content_type_length);
 DW_IMPORT(append)
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info);
 DW_IMPORT(delete) int dw_host_delete(const char *key, size_t key_length, int64_t condition);
@@ -167,6 +170,23 @@ static inline bool dw_write_if(const char *key, const void *bytes, size_t length
 static inline dw_info dw_write(const char *key, const void *bytes, size_t length) {
   dw_info written;
   dw_write_if(key, bytes, length, DW_ALWAYS, &written);
+  return written;
+}
+
+/*
+ * The same, with the content type that readers are told, such as "image/png" or "text/plain; charset=utf-8".
+ * The two calls above leave that to the extension of the object's name.
+ */
+static inline bool dw_write_typed_if(const char *key, const void *bytes, size_t length, const char *content_type,
+                                     int64_t condition, dw_info *written) {
+  dw_info ignored;
+  return dw_host_write_typed(key, strlen(key), bytes, length, condition, written ? written : &ignored, content_type,
+                             strlen(content_type)) == 0;
+}
+
+static inline dw_info dw_write_typed(const char *key, const void *bytes, size_t length, const char *content_type) {
+  dw_info written;
+  dw_write_typed_if(key, bytes, length, content_type, DW_ALWAYS, &written);
   return written;
 }
 
@@ -337,14 +357,53 @@ static inline const dw_json *dw_arguments(void) {
   return arguments;
 }
 
-static inline bool dw_has_arg(const char *name) { return dw_json_member(dw_arguments(), name) != NULL; }
+/*
+ * Fails, naming the member, if `object` has one that is not among `names`, which end with NULL. A misspelt
+ * option would otherwise be ignored, and the caller would get an answer to another question.
+ */
+static inline void dw_allow_members(const dw_json *object, const char *const names[]) {
+  for (const dw_json *member = object->first; member; member = member->next) {
+    const char *const *name = names;
+    while (*name && strcmp(*name, member->name) != 0) name++;
+    if (*name) continue;
+    char known[1024] = "";
+    for (name = names; *name; name++) {
+      size_t used = strlen(known);
+      snprintf(known + used, sizeof known - used, "%s%s", used ? ", " : "", *name);
+    }
+    dw_fail("bad_arguments", "the argument \"%.200s\" is unknown. These are known here: %s", member->name, known);
+  }
+}
 
-static inline const dw_json *dw_arg(const char *name, dw_json_type type) {
+/* DW_ALLOW_ARGS("source", "output") refuses every other argument. The second form is for a nested object. */
+#define DW_ALLOW_ARGS(...) DW_ALLOW_ARGS_IN(dw_arguments(), __VA_ARGS__)
+#define DW_ALLOW_ARGS_IN(object, ...)                           \
+  do {                                                          \
+    static const char *const dw_names_[] = {__VA_ARGS__, NULL}; \
+    dw_allow_members(object, dw_names_);                        \
+  } while (0)
+
+/* The calls whose names end in _in read an object that is nested in the arguments, such as an item of a list. */
+static inline const dw_json *dw_arg_in(const dw_json *object, const char *name, dw_json_type type) {
   static const char *const types[] = {"null", "true or false", "a number", "a string", "a list", "an object"};
-  const dw_json *value = dw_json_member(dw_arguments(), name);
+  const dw_json *value = dw_json_member(object, name);
   if (!value) dw_fail("bad_arguments", "the argument \"%s\" is missing", name);
   if (value->type != type) dw_fail("bad_arguments", "the argument \"%s\" must be %s", name, types[type]);
   return value;
+}
+
+static inline int64_t dw_arg_integer_in(const dw_json *object, const char *name, int64_t least, int64_t most) {
+  double number = dw_arg_in(object, name, DW_NUMBER)->number;
+  if (!(number >= (double)least && number <= (double)most && number < 0x1p63) || number != (double)(int64_t)number)
+    dw_fail("bad_arguments", "the argument \"%s\" must be a whole number from %lld to %lld", name, (long long)least,
+            (long long)most);
+  return (int64_t)number;
+}
+
+static inline bool dw_has_arg(const char *name) { return dw_json_member(dw_arguments(), name) != NULL; }
+
+static inline const dw_json *dw_arg(const char *name, dw_json_type type) {
+  return dw_arg_in(dw_arguments(), name, type);
 }
 
 static inline const char *dw_arg_string(const char *name) { return dw_arg(name, DW_STRING)->string; }
@@ -354,15 +413,15 @@ static inline const char *dw_arg_string_or(const char *name, const char *otherwi
 }
 
 static inline int64_t dw_arg_integer(const char *name, int64_t least, int64_t most) {
-  double number = dw_arg(name, DW_NUMBER)->number;
-  if (!(number >= (double)least && number <= (double)most && number < 0x1p63) || number != (double)(int64_t)number)
-    dw_fail("bad_arguments", "the argument \"%s\" must be a whole number from %lld to %lld", name, (long long)least,
-            (long long)most);
-  return (int64_t)number;
+  return dw_arg_integer_in(dw_arguments(), name, least, most);
 }
 
 static inline int64_t dw_arg_integer_or(const char *name, int64_t least, int64_t most, int64_t otherwise) {
   return dw_has_arg(name) ? dw_arg_integer(name, least, most) : otherwise;
+}
+
+static inline bool dw_arg_boolean_or(const char *name, bool otherwise) {
+  return dw_has_arg(name) ? dw_arg(name, DW_BOOL)->boolean : otherwise;
 }
 
 /* ---- Live state: a heap of a chosen size, to see what carrying it costs and that it arrives whole. ---- */

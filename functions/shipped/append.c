@@ -7,6 +7,7 @@
 #include "io/memory.h"
 
 int main(void) {
+  DW_ALLOW_ARGS("key", "line", "live_state_kib");
   const char *key = key_argument("key"), *text = dw_arg_string("line");
   dw_live_state live = dw_live_state_fill();
 

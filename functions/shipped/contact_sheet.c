@@ -7,6 +7,7 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/output.h"
 #include "io/reader.h"
 #include "picture/picture.h"
 
@@ -48,6 +49,7 @@ static picture lay_out(buffer tiles[], int count, int side) {
 }
 
 int main(void) {
+  DW_ALLOW_ARGS("source", "output", "max_side", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_TILE_SIDE)};
   dw_live_state live = dw_live_state_fill();
@@ -60,7 +62,7 @@ int main(void) {
   }
   picture sheet = lay_out(tiles, count, framing.max_side);
   buffer encoded = jpeg_encode(&sheet, DEFAULT_QUALITY);
-  dw_write(output, encoded.bytes, encoded.length);
+  save_media(output, &encoded);
 
   dw_live_state_check(live);
   printf("{\"photos\": %d, \"width\": %d, \"height\": %d, \"bytes\": %zu}", count, sheet.width, sheet.height,

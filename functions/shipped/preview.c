@@ -4,8 +4,10 @@
 
 #include "clip/clip.h"
 #include "io/arguments.h"
+#include "io/output.h"
 
 int main(void) {
+  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_OUTPUT_SIDE)};
   int64_t at_ms = dw_arg_integer_or("at_ms", 0, INT32_MAX, 0);
@@ -13,7 +15,7 @@ int main(void) {
 
   still still = clip_still(source, at_ms, &framing);
   buffer encoded = jpeg_encode(&still.picture, DEFAULT_QUALITY);
-  dw_write(output, encoded.bytes, encoded.length);
+  save_media(output, &encoded);
 
   dw_live_state_check(live);
   printf("{\"at_ms\": %lld, \"width\": %d, \"height\": %d, \"bytes\": %zu}", (long long)still.at_ms,

@@ -3,6 +3,7 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/output.h"
 #include "picture/picture.h"
 
 static const char JPEG[] = "jpeg", WEBP[] = "webp";
@@ -22,6 +23,7 @@ static void read_crop(double cut[SIDES]) {
 }
 
 int main(void) {
+  DW_ALLOW_ARGS("source", "output", "max_side", "crop", "format", "quality", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
   const char *format = format_argument(output, JPEG, WEBP);
   int quality = dw_arg_integer_or("quality", 1, 100, DEFAULT_QUALITY);
@@ -31,7 +33,7 @@ int main(void) {
 
   picture thumbnail = picture_load(source, &framing);
   buffer encoded = format == WEBP ? webp_encode(&thumbnail, quality) : jpeg_encode(&thumbnail, quality);
-  dw_write(output, encoded.bytes, encoded.length);
+  save_media(output, &encoded);
 
   dw_live_state_check(live);
   printf("{\"width\": %d, \"height\": %d, \"bytes\": %zu}", thumbnail.width, thumbnail.height, encoded.length);

@@ -3,6 +3,7 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/output.h"
 #include "sound/sound.h"
 
 enum { MAX_LENGTH_MS = 30000 };
@@ -10,6 +11,7 @@ enum { MAX_LENGTH_MS = 30000 };
 static const char OPUS[] = "opus", MP3[] = "mp3";
 
 int main(void) {
+  DW_ALLOW_ARGS("source", "output", "format", "kbit_s", "start_ms", "length_ms", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
   const char *format = format_argument(output, OPUS, MP3);
   int kbit_s = format == MP3 ? dw_arg_integer_or("kbit_s", 8, 320, 128) : dw_arg_integer_or("kbit_s", 6, 510, 96);
@@ -20,7 +22,7 @@ int main(void) {
   sound *excerpt = sound_open(source, start_ms, length_ms);
   buffer encoded = format == MP3 ? encode_as_mp3(excerpt, kbit_s) : encode_as_opus(excerpt, kbit_s);
   int64_t encoded_ms = sound_close(excerpt);
-  dw_write(output, encoded.bytes, encoded.length);
+  save_media(output, &encoded);
 
   dw_live_state_check(live);
   printf("{\"length_ms\": %lld, \"bytes\": %zu}", (long long)encoded_ms, encoded.length);

@@ -43,6 +43,12 @@ static void changes(void) {
   printf("%d", dw_stat("b/k", &first));
 }
 
+static void typed(void) {
+  DW_ALLOW_ARGS("case", "type", "nested");
+  if (dw_has_arg("nested")) DW_ALLOW_ARGS_IN(dw_arg("nested", DW_OBJECT), "width", "height");
+  dw_write_typed("b/k", "one", 3, dw_arg_string("type"));
+}
+
 static void listing(void) {
   static dw_entry page[2];
   char after[sizeof page->key] = "";
@@ -118,5 +124,5 @@ static void flood_effects(void) {
 int main(void) {
 #define CASE(name) if (strcmp(dw_arg_string("case"), #name) == 0) name();
   CASE(views) CASE(changes) CASE(listing) CASE(json) CASE(hold) CASE(spin) CASE(spin_between_effects) CASE(bomb)
-  CASE(flood_stdout) CASE(flood_stderr) CASE(flood_objects) CASE(flood_file) CASE(flood_effects)
+  CASE(flood_stdout) CASE(flood_stderr) CASE(flood_objects) CASE(flood_file) CASE(flood_effects) CASE(typed)
 }

@@ -1,6 +1,7 @@
 package dev.driftwood.continuation;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 
 /**
  * Something that a function asks of the world. Any effect may be answered with {@link Answer.Rejected}.
@@ -54,7 +55,12 @@ public sealed interface Effect {
         ByteString bytes();
     }
 
-    record Write(String key, ByteString bytes, Condition condition) implements Mutation {}
+    /** @param contentType the media type that readers are told, or empty to have the key's extension decide */
+    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType) implements Mutation {
+        public Write(String key, ByteString bytes, Condition condition) {
+            this(key, bytes, condition, Optional.empty());
+        }
+    }
 
     /** Creates the object if it is missing. */
     record Append(String key, ByteString bytes) implements Mutation {}

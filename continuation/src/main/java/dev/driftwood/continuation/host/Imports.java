@@ -21,6 +21,7 @@ public final class Imports {
         yielding(SDK + "stat", "iii:i", SdkCalls::stat);
         yielding(SDK + "list", "iiiiii:i", SdkCalls::list);
         yielding(SDK + "write", "iiiiIi:i", SdkCalls::write);
+        yielding(SDK + "write_typed", "iiiiIiii:i", SdkCalls::writeTyped);
         yielding(SDK + "append", "iiiii:i", SdkCalls::append);
         yielding(SDK + "delete", "iiI:i", SdkCalls::delete);
         direct(SDK + "arguments", "ii:i", SdkCalls::arguments);

@@ -10,7 +10,9 @@ import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.memory.Range;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 
 /**
  * The imports of the module {@code driftwood}, whose parameters are named in {@code functions/sdk/driftwood.h}.
@@ -28,6 +30,11 @@ final class SdkCalls {
     private static final int ENTRY_BYTES = INFO_BYTES + MAX_KEY_BYTES + 4;
     private static final int MAX_CODE_BYTES = 64;
     private static final int MAX_MESSAGE_BYTES = 4096;
+    private static final int MAX_CONTENT_TYPE_BYTES = 255;
+
+    /** A content type is later sent as an HTTP header, so it may hold no line break or other control character. */
+    private static final Pattern CONTENT_TYPE = Pattern.compile("[\\w!#$&^.+-]+/[\\w!#$&^.+-]+( *;[ -~]*[!-~])?");
+
     private static final int DONE = 0;
     private static final int MISSING = -1;
     private static final int CONDITION_FAILED = -2;
@@ -116,6 +123,20 @@ final class SdkCalls {
     static long write(Environment environment, Arguments call) {
         Condition condition = condition(call.i64(4));
         return mutate(environment, call, call.u32(5), (key, bytes) -> new Effect.Write(key, bytes, condition));
+    }
+
+    static long writeTyped(Environment environment, Arguments call) {
+        Condition condition = condition(call.i64(4));
+        String type = environment.memory.text(call.u32(6), call.u32(7), MAX_CONTENT_TYPE_BYTES);
+        if (call.u32(7) > MAX_CONTENT_TYPE_BYTES || !CONTENT_TYPE.matcher(type).matches()) {
+            throw GuestMemory.misuse("a content type that is not TYPE/SUBTYPE in at most " + MAX_CONTENT_TYPE_BYTES
+                    + " characters of printable ASCII");
+        }
+        return mutate(
+                environment,
+                call,
+                call.u32(5),
+                (key, bytes) -> new Effect.Write(key, bytes, condition, Optional.of(type)));
     }
 
     static long append(Environment environment, Arguments call) {

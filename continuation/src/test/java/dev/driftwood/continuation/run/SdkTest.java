@@ -49,6 +49,24 @@ class SdkTest {
     }
 
     @Test
+    void aWriteCarriesItsContentTypeWhereverTheFunctionMoves() {
+        Result result = bothWays(SDK, Runs.inputs("{\"case\": \"typed\", \"type\": \"text/plain; charset=utf-8\"}"));
+
+        assertThat(result.effects())
+                .map(write -> ((Effect.Write) write).contentType().orElseThrow())
+                .containsExactly("text/plain; charset=utf-8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "png", "a/b\\r\\nSet-Cookie: c", "a/b; c\\n", "a/\\u00e9"})
+    void aContentTypeThatIsNoSafeHeaderIsRefused(String type) {
+        Result result = bothWays(SDK, Runs.inputs("{\"case\": \"typed\", \"type\": \"" + type + "\"}"));
+
+        assertThat(failure(result).message()).contains("content type");
+        assertThat(result.effects()).isEmpty();
+    }
+
+    @Test
     void aListingComesInPages() {
         LocalObjects objects = Runs.objects();
         objects.put("b/three", new byte[3]);
@@ -100,6 +118,8 @@ class SdkTest {
             {"case": 1}                               | bad_arguments | "case" must be a string
             {"case": "hold", "live_state_kib": 1.5}   | bad_arguments | must be a whole number from 0 to
             {"case": "hold", "live_state_kib": -1}    | bad_arguments | must be a whole number from 0 to
+            {"case": "typed", "tpye": "a/b"}          | bad_arguments | "tpye" is unknown. These are known here: case, type
+            {"case": "typed", "nested": {"case": 1}}  | bad_arguments | "case" is unknown. These are known here: width
             {"case": "json"}                          | not_found     | there is no object b/json
             """)
     void aFailureNamesItsCause(String arguments, String code, String message) {

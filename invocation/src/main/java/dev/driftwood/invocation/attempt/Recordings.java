@@ -21,7 +21,10 @@ final class Recordings {
             case Effect.Refetch(var read) -> describe(read);
             case Effect.List(var prefix, var after, int limit) ->
                 "list " + limit + " " + prefix.length() + " " + prefix + after;
-            case Effect.Write(var key, var _, var condition) -> "write " + describe(condition) + " " + key;
+            case Effect.Write(var key, var _, var condition, var contentType) ->
+                contentType
+                                .map(type -> "as " + type.length() + " " + type + " ")
+                                .orElse("") + "write " + describe(condition) + " " + key;
             case Effect.Append(var key, var _) -> "append " + key;
             case Effect.Delete(var key, var condition) -> "delete " + describe(condition) + " " + key;
         };

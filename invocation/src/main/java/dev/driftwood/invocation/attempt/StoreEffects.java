@@ -219,16 +219,16 @@ public final class StoreEffects {
     private static Mutation mutation(Effect.Mutation effect) {
         ObjectName name = ObjectName.parse(effect.key());
         return switch (effect) {
-            case Effect.Write(var _, var bytes, var condition) ->
-                new Mutation.Put(name, bytes, metadata(name), condition(condition));
+            case Effect.Write(var _, var bytes, var condition, var contentType) ->
+                new Mutation.Put(name, bytes, metadata(name, contentType), condition(condition));
             case Effect.Append(var _, var bytes) -> new Mutation.Append(name, bytes);
             case Effect.Delete(var _, var condition) -> new Mutation.Delete(name, condition(condition));
         };
     }
 
-    /** A function writes files, which have no type but the one that their name suggests. */
-    private static Metadata metadata(ObjectName name) {
-        String type = URLConnection.guessContentTypeFromName(name.key());
+    /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */
+    private static Metadata metadata(ObjectName name, Optional<String> contentType) {
+        String type = contentType.orElseGet(() -> URLConnection.guessContentTypeFromName(name.key()));
         return type == null ? Metadata.NONE : new Metadata(type, Map.of());
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.lab.functions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
@@ -73,6 +74,25 @@ class ShippedFunctionsOnAClusterTest {
         assertThat(new References(samples)
                         .check(job, client.get(request.output()).orThrow().body()))
                 .isEmpty();
+    }
+
+    @Test
+    void anOutputsContentTypeFollowsItsBytesAndNotItsName() {
+        succeed("thumbnail", Map.of("source", PHOTO, "output", "out/small.html", "max_side", 32, "format", "webp"));
+        succeed("transcode", Map.of("source", Samples.RECORDING, "output", "out/short", "length_ms", 100));
+
+        assertThat(client.get("out/small.html").header("Content-Type")).contains("image/webp");
+        assertThat(client.get("out/short").header("Content-Type")).contains("audio/ogg");
+    }
+
+    @Test
+    void everyFunctionRefusesAnArgumentThatItDoesNotKnow() {
+        assertThat(Checkout.shippedFunctions().keySet()).isNotEmpty().allSatisfy(function -> {
+            InvocationReply reply = client.invoke(function, Map.of("max_sdie", 320));
+
+            assertThat(reply.errorCode()).isEqualTo("bad_arguments");
+            assertThat(reply.errorMessage()).contains("\"max_sdie\" is unknown");
+        });
     }
 
     @Test
