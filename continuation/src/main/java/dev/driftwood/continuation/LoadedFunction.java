@@ -24,4 +24,15 @@ public interface LoadedFunction {
      */
     Step restoreForAnother(MemorySegment encoded, long seed, Duration later, Supervisor supervisor)
             throws InvalidContinuationException;
+
+    /** About how much memory it keeps while it is loaded, on and off the heap. That leaves out its runs. */
+    default long footprintBytes() {
+        return 0;
+    }
+
+    /**
+     * Frees its idle sandboxes now, and its code and initial image as soon as the runs in progress have ended. This is
+     * always safe: a later start or restore loads the function again.
+     */
+    default void unload() {}
 }

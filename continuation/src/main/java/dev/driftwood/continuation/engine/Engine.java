@@ -19,5 +19,14 @@ public interface Engine {
     interface Code {
         /** Leaves the memory alone: the caller lays out the initial image. */
         Guest instantiate(MemorySegment memory, Host host);
+
+        /** About how much memory the loaded code keeps, on and off the heap. */
+        long footprintBytes();
+
+        /** About how much of the JVM's heap each guest keeps. */
+        long heapBytesPerGuest();
+
+        /** Frees at once what would otherwise wait for the garbage collector. No guest may be used afterwards. */
+        void close();
     }
 }

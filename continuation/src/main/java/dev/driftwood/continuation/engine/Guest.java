@@ -41,4 +41,7 @@ public interface Guest {
 
     /** While set, running code soon traps with {@link Trap.Cause#STOPPED}. Any thread may call this. */
     void setStopped(boolean stopped);
+
+    /** For the host, which must poll for a guest that does nothing but call it. */
+    boolean isStopped();
 }

@@ -1,6 +1,6 @@
 package dev.driftwood.continuation.host;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.driftwood.continuation.wire.OwnedValues;
 import java.lang.foreign.MemorySegment;
@@ -45,12 +45,13 @@ final class Entropy {
 
     void fill(MemorySegment target) {
         seen = true;
-        long word = 0;
-        for (long i = 0; i < target.byteSize(); i++, word >>>= Byte.SIZE) {
-            if (i % Long.BYTES == 0) {
-                word = nextWord();
-            }
-            target.set(JAVA_BYTE, i, (byte) word);
+        long wholeWords = target.byteSize() / Long.BYTES;
+        for (long i = 0; i < wholeWords; i++) {
+            target.setAtIndex(JAVA_LONG_UNALIGNED, i, nextWord());
+        }
+        MemorySegment rest = target.asSlice(wholeWords * Long.BYTES);
+        if (rest.byteSize() > 0) {
+            rest.copyFrom(MemorySegment.ofArray(new long[] {nextWord()}).asSlice(0, rest.byteSize()));
         }
     }
 

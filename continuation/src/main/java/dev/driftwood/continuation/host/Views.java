@@ -8,6 +8,7 @@ import dev.driftwood.continuation.memory.Slot;
 import dev.driftwood.continuation.wire.ViewReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -94,12 +95,17 @@ final class Views {
     /** What need not travel, ascending. */
     List<Reference> untouched(List<Range> mustTravel) {
         var references = new ArrayList<>(leftBehind);
+        if (present.isEmpty()) {
+            return references;
+        }
+        var travelling = new BitSet();
+        mustTravel.forEach(range ->
+                travelling.set((int) (range.start() / PAGE_BYTES), (int) Math.ceilDiv(range.end(), PAGE_BYTES)));
         for (View view : present) {
             var runs = new ArrayList<Range>();
             for (int i = 0; i < view.fingerprints.length; i++) {
                 long start = view.reference.address + (long) i * PAGE_BYTES;
-                var page = new Range(start, start + PAGE_BYTES);
-                if (mustTravel.stream().noneMatch(page::overlaps) && fingerprint(start) == view.fingerprints[i]) {
+                if (!travelling.get((int) (start / PAGE_BYTES)) && fingerprint(start) == view.fingerprints[i]) {
                     Range.appendPage(runs, start);
                 }
             }

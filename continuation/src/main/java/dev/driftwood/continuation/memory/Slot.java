@@ -29,6 +29,9 @@ public final class Slot implements AutoCloseable {
     private static final long GUEST_BYTES = Limits.MAX_MEMORY_BYTES + SCRATCH_BYTES;
     /** Kept resident between runs, since a page fault costs many times more than overwriting the page. */
     private static final long WARM_BYTES = 4 << 20;
+    /** The warm part grows to cover a module's data, but no further than this, however high the data lies. */
+    private static final long MAX_WARM_BYTES = 16 << 20;
+
     /** A heap that passes this is given huge pages, which are far cheaper to fault in and to scan. */
     private static final long HUGE_PAGES_FROM = 8 << 20;
     /** Less than this is cheaper to fill with zeros than to give back and fault in again. */
@@ -49,8 +52,8 @@ public final class Slot implements AutoCloseable {
     public Slot(Image image, WrittenPages written) {
         this.image = image;
         this.written = written;
-        this.warmEnd = roundUp(Math.max(WARM_BYTES, image.end()));
-        image.layOut(bytes);
+        this.warmEnd = roundUp(Math.clamp(image.end(), WARM_BYTES, MAX_WARM_BYTES));
+        image.layOut(bytes, 0);
     }
 
     /** All that the guest could ever address. */
@@ -70,9 +73,11 @@ public final class Slot implements AutoCloseable {
     public void growTo(long newSize) {
         assert newSize >= size && newSize <= Limits.MAX_MEMORY_BYTES;
         size = newSize;
-        if (size > HUGE_PAGES_FROM && !hugePages) {
+        // Never under the image, where laying out one page of data would make two megabytes resident.
+        long hugeFrom = roundUp(Math.max(HUGE_PAGES_FROM, image.end()));
+        if (size > hugeFrom && !hugePages) {
             hugePages = true;
-            mapping.preferHugePages(new Range(HUGE_PAGES_FROM, GUEST_BYTES));
+            mapping.preferHugePages(new Range(hugeFrom, GUEST_BYTES));
         }
     }
 
@@ -113,7 +118,9 @@ public final class Slot implements AutoCloseable {
 
     /** Fills a range with zeros, giving the memory of a large one back. */
     public void zero(Range range) {
-        var cold = new Range(roundUp(Math.max(range.start(), warmEnd)), range.end() & -KERNEL_PAGE_BYTES);
+        // A released page is no candidate any more, so none that may differ from the image as zeros is released.
+        long releasableFrom = Math.max(warmEnd, image.end());
+        var cold = new Range(roundUp(Math.max(range.start(), releasableFrom)), range.end() & -KERNEL_PAGE_BYTES);
         if (cold.length() < RELEASE_FROM_BYTES) {
             fillWithZeros(range.start(), range.end());
         } else {
@@ -139,6 +146,7 @@ public final class Slot implements AutoCloseable {
         }
         if (coldPages) {
             mapping.release(new Range(warmEnd, GUEST_BYTES));
+            warmBytes += image.layOut(bytes, warmEnd);
         }
         size = 0;
     }
@@ -153,7 +161,7 @@ public final class Slot implements AutoCloseable {
         mapping.close();
     }
 
-    /** The image's pages are always among them, since laying them out wrote to them and they are never released. */
+    /** The image's pages are always among them, since laying them out wrote to them, as every reset does again. */
     private List<Range> candidatesBelow(long end) {
         return written.candidates(bytes, end);
     }

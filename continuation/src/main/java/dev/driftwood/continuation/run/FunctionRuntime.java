@@ -7,6 +7,7 @@ import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
+import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.prepare.PreparedCache;
@@ -22,12 +23,18 @@ public final class FunctionRuntime {
 
     private final Engine engine;
     private final WrittenPages writtenPages;
+    private final IdleSandboxes idle;
 
     public FunctionRuntime() {
         this(new JvmEngine(), WrittenPages.best());
     }
 
     public FunctionRuntime(Engine engine, WrittenPages writtenPages) {
+        this(engine, writtenPages, IdleSandboxes.OF_PROCESS);
+    }
+
+    FunctionRuntime(Engine engine, WrittenPages writtenPages, IdleSandboxes idle) {
+        this.idle = idle;
         this.engine = engine;
         this.writtenPages = writtenPages;
     }
@@ -53,7 +60,9 @@ public final class FunctionRuntime {
      */
     public LoadedFunction load(byte[] prepared) throws InvalidModuleException {
         PreparedModule module = parse(prepared);
-        return new Program(module, engine.load(codeOf(module)), writtenPages);
+        ByteString code = codeOf(module);
+        return new Program(
+                module, () -> new SandboxPool(engine.load(code), new Image(module.getImageList()), writtenPages, idle));
     }
 
     /**

@@ -10,20 +10,17 @@ import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.Usage;
-import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.host.Environment;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Imports;
-import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.memory.MemoryRefused;
-import dev.driftwood.continuation.memory.Slot;
-import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.wire.PreparedModule;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A loaded module: what all its runs share. */
 final class Program implements LoadedFunction {
@@ -33,10 +30,20 @@ final class Program implements LoadedFunction {
     final List<HostFunction> imports = new ArrayList<>();
     final long initialBytes;
     final long maximumBytes;
-    final SandboxPool sandboxes;
     private final List<String> functionNames;
 
-    Program(PreparedModule module, Engine.Code code, WrittenPages writtenPages) throws InvalidModuleException {
+    private final Loader loader;
+    private final long footprintBytes;
+
+    /** Null while the function is unloaded. */
+    private volatile @Nullable SandboxPool sandboxes;
+
+    /** Loads the module's code and lays out its image. */
+    interface Loader {
+        SandboxPool load() throws InvalidModuleException;
+    }
+
+    Program(PreparedModule module, Loader loader) throws InvalidModuleException {
         hash = module.getHash();
         functionNames = module.getFunctionNamesList();
         for (String name : module.getImportsList()) {
@@ -46,8 +53,46 @@ final class Program implements LoadedFunction {
         }
         initialBytes = (long) module.getInitialPages() * Host.WASM_PAGE_BYTES;
         maximumBytes = (long) module.getMaximumPages() * Host.WASM_PAGE_BYTES;
-        var image = new Image(module.getImageList());
-        sandboxes = new SandboxPool(() -> new Sandbox(new Slot(image, writtenPages), code));
+        this.loader = loader;
+        footprintBytes = module.getSerializedSize() + loaded().footprintBytes();
+    }
+
+    @Override
+    public long footprintBytes() {
+        return footprintBytes;
+    }
+
+    @Override
+    public synchronized void unload() {
+        SandboxPool pool = sandboxes;
+        if (pool != null) {
+            sandboxes = null;
+            pool.close();
+        }
+    }
+
+    /** Throws {@link MemoryRefused} if the function was unloaded, and this node now has no room to load it again. */
+    Sandbox takeSandbox() {
+        try {
+            SandboxPool pool = sandboxes;
+            Sandbox sandbox = pool == null ? null : pool.take();
+            while (sandbox == null) {
+                sandbox = loaded().take();
+            }
+            return sandbox;
+        } catch (InvalidModuleException _) {
+            // It has loaded before, so the module is not at fault.
+            throw new MemoryRefused();
+        }
+    }
+
+    private synchronized SandboxPool loaded() throws InvalidModuleException {
+        SandboxPool pool = sandboxes;
+        if (pool == null) {
+            pool = loader.load();
+            sandboxes = pool;
+        }
+        return pool;
     }
 
     /** One line for each function, innermost first. */

@@ -62,7 +62,8 @@ final class Run {
         Sandbox taken = null;
         try {
             reservation.take(memoryBytes);
-            sandbox = taken = program.sandboxes.take();
+            sandbox = taken = program.takeSandbox();
+            reservation.takeOnHeap(sandbox.heapBytes());
             sandbox.lendTo(this);
             sandbox.growTo(memoryBytes);
             environment = new Environment(owned, views, limits, sandbox.slot, reservation);
@@ -228,7 +229,7 @@ final class Run {
     private void release(@Nullable Sandbox used) {
         try {
             if (used != null) {
-                program.sandboxes.giveBack(used);
+                used.giveBack();
             }
         } finally {
             reservation.giveBack(reservation.held());

@@ -30,7 +30,11 @@ final class Sandbox implements Host {
     private static final int HEADER_BYTES = 8;
     static final int MAX_STACK_BYTES = Slot.SCRATCH_BYTES - HEADER_BYTES;
 
+    /** The kernel's page tables and mappings for a slot, and the small objects here. It also bounds their number. */
+    private static final long OVERHEAD_BYTES = 64 << 10;
+
     final Slot slot;
+    private final SandboxPool pool;
     private final Engine.Code code;
     private final long[] initialGlobals;
     private Guest guest;
@@ -41,7 +45,8 @@ final class Sandbox implements Host {
     /** An exception went through the engine, which may have left anything behind in it. */
     private boolean interrupted;
 
-    Sandbox(Slot slot, Engine.Code code) {
+    Sandbox(SandboxPool pool, Slot slot, Engine.Code code) {
+        this.pool = pool;
         this.slot = slot;
         this.code = code;
         this.guest = code.instantiate(slot.bytes(), this);
@@ -56,8 +61,21 @@ final class Sandbox implements Host {
         return initialGlobals.length;
     }
 
+    long heapBytes() {
+        return code.heapBytesPerGuest();
+    }
+
+    /** The most that it keeps after a {@link #reset}. */
+    long idleBytes() {
+        return OVERHEAD_BYTES + slot.idleBytes() + heapBytes();
+    }
+
     void lendTo(Run run) {
         tenant = run;
+    }
+
+    void giveBack() {
+        pool.giveBack(this);
     }
 
     void growTo(long bytes) {
@@ -117,6 +135,7 @@ final class Sandbox implements Host {
             closeScratch(rewoundBytes);
             return tenant().resultOfPausedCall();
         }
+        poll();
         return tenant().call(importIndex, arguments);
     }
 
@@ -127,8 +146,16 @@ final class Sandbox implements Host {
 
     @Override
     public int growMemory(int pages) {
+        poll();
         int before = memoryPages();
         return tenant().grow(Integer.toUnsignedLong(pages) * WASM_PAGE_BYTES) ? before : -1;
+    }
+
+    /** One host call can take as long as a whole loop, and the engines do not poll between two of them. */
+    private void poll() {
+        if (guest.isStopped()) {
+            throw new Trap(Trap.Cause.STOPPED);
+        }
     }
 
     private byte[] finishUnwinding() {

@@ -1,49 +1,86 @@
 package dev.driftwood.continuation.run;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
+import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.memory.Image;
+import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.memory.WrittenPages;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One module's idle sandboxes, a couple for each core. A thread starts looking at a place of its own, so it usually
- * gets back the memory that is still in its cache, and threads do not contend.
+ * One module's loaded code and initial image, and the sandboxes that are made from them. Thread-safe.
+ *
+ * <p>The code and the image are reference-counted. Every sandbox, lent or idle, holds one reference, and the pool holds
+ * one until it is closed. So they are freed as early as they can be, and never under a run.
  */
 final class SandboxPool {
-    private static final int PLACES = 2 * Runtime.getRuntime().availableProcessors();
-    /** Array elements between two places, so that they lie in different cache lines. */
-    private static final int SPACING = 16;
+    private final Engine.Code code;
+    private final Image image;
+    private final WrittenPages writtenPages;
+    private final IdleSandboxes idle;
 
-    private final AtomicReferenceArray<Sandbox> idle = new AtomicReferenceArray<>(PLACES * SPACING);
-    private final Spares spares = new Spares();
-    private final Supplier<Sandbox> fresh;
+    private int references = 1;
+    private volatile boolean closed;
 
-    SandboxPool(Supplier<Sandbox> fresh) {
-        this.fresh = fresh;
+    SandboxPool(Engine.Code code, Image image, WrittenPages writtenPages, IdleSandboxes idle) {
+        this.code = code;
+        this.image = image;
+        this.writtenPages = writtenPages;
+        this.idle = idle;
     }
 
+    long footprintBytes() {
+        return code.footprintBytes() + image.footprintBytes();
+    }
+
+    /** Returns null if the pool has been closed and its code has been freed. */
+    @Nullable
     Sandbox take() {
-        for (int i = 0; i < PLACES; i++) {
-            Sandbox found = idle.get(place(i));
-            if (found != null && idle.compareAndSet(place(i), found, null)) {
-                return found;
-            }
+        Sandbox used = idle.take(this);
+        if (used != null || !tryRetain()) {
+            return used;
         }
-        Sandbox spare = spares.take();
-        return spare != null ? spare : fresh.get();
+        try {
+            return new Sandbox(this, new Slot(image, writtenPages), code);
+        } catch (RuntimeException | Error e) {
+            release();
+            throw e;
+        }
     }
 
     void giveBack(Sandbox sandbox) {
         sandbox.reset();
-        for (int i = 0; i < PLACES; i++) {
-            if (idle.get(place(i)) == null && idle.compareAndSet(place(i), null, sandbox)) {
-                return;
-            }
-        }
-        if (!spares.keep(sandbox)) {
-            sandbox.slot.close();
+        idle.put(this, sandbox);
+        // Checked last, so that either this thread or the one in close() finds the sandbox in the cache.
+        if (closed) {
+            idle.evictAllOf(this);
         }
     }
 
-    private static int place(int probe) {
-        return (int) ((2 * Thread.currentThread().threadId() + probe) % PLACES) * SPACING;
+    /** Call it at most once. */
+    void close() {
+        closed = true;
+        idle.evictAllOf(this);
+        release();
+    }
+
+    void destroy(Sandbox sandbox) {
+        sandbox.slot.close();
+        release();
+    }
+
+    private synchronized boolean tryRetain() {
+        if (references == 0) {
+            return false;
+        }
+        references++;
+        return true;
+    }
+
+    private synchronized void release() {
+        assert references > 0 : "a sandbox was destroyed twice, or its pool was closed twice";
+        if (--references == 0) {
+            image.close();
+            code.close();
+        }
     }
 }

@@ -135,6 +135,35 @@ class HostileFunctionTest {
                 .isEqualTo(Failed.CPU_LIMIT);
     }
 
+    /** No loop and no call to a function of its own comes between these, and they would take many seconds. */
+    @Test
+    void hostCallsEndAtTheCpuLimit() {
+        String call = "(drop (call $random (i32.const 0) (i32.const 30000000)))";
+        BothEngines function = Guests.wat("""
+                (module
+                  (import "wasi_snapshot_preview1" "random_get" (func $random (param i32 i32) (result i32)))
+                  (memory 480) (func (export "_start") %s (unreachable)))""".formatted(call.repeat(1_500)));
+
+        assertThat(failure(bothWays(function, Runs::objects, Runs.inputs("{}"), BRIEF))
+                        .code())
+                .isEqualTo(Failed.CPU_LIMIT);
+    }
+
+    /** All of its work is in short functions, on the way back from a recursion that itself takes no time. */
+    @Test
+    void workWhileReturningEndsAtTheCpuLimit() {
+        String step = "(f64.store (i32.const 0) (f64.sqrt (f64.add (f64.load (i32.const 1)) (f64.const 2))))";
+        String down = """
+                (func $down (param $n i32)
+                  (if (local.get $n) (then (call $down (i32.sub (local.get $n) (i32.const 1))))) %s)""".formatted("(call $leaf)".repeat(300));
+        BothEngines function = Guests.wat(
+                module("(call $down (i32.const 40000)) (unreachable)", down, "(func $leaf " + step.repeat(20) + ")"));
+
+        assertThat(failure(bothWays(function, Runs::objects, Runs.inputs("{}"), BRIEF))
+                        .code())
+                .isEqualTo(Failed.CPU_LIMIT);
+    }
+
     @Test
     void aFunctionTooLargeForTheJvmStillPausesAndStillStops() {
         String bulk = "(i32.store (local.get $i) (local.tee $i (i32.load offset=4 (local.get $i))))".repeat(6_000);

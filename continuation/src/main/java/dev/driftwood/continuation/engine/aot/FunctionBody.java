@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  *
  * <p>Code can run for ever only by jumping backwards or by calling, so there is a poll at every label that a later
  * line jumps to, and on entering every function that calls. It can also run for hours without either, so there is one
- * after each copy or fill, and on leaving a long function.
+ * after each copy or fill, and on leaving any function that is long or that calls.
  */
 final class FunctionBody {
     /** This runs in a node's heap. It is eight times the longest in any shipped function. */
@@ -68,7 +68,7 @@ final class FunctionBody {
         var c = new StringBuilder();
         lines.forEach(line -> c.append(line.c()).append('\n'));
         String kind = calls ? "" : "_LEAF";
-        String lastPoll = lines.size() > SHORT_LINES ? "DW_POLL; " : "";
+        String lastPoll = calls || lines.size() > SHORT_LINES ? "DW_POLL; " : "";
         return c.toString()
                 .replace("FUNC_PROLOGUE", "DW_ENTER" + kind + "(" + index + ")")
                 .replace("FUNC_EPILOGUE", lastPoll + "DW_LEAVE" + kind);

@@ -1,15 +1,13 @@
 package dev.driftwood.continuation.engine.aot;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.job.Job;
 import dev.driftwood.continuation.wire.NativeCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,7 +29,7 @@ public final class NativeEngine implements Engine {
 
     @Override
     public String name() {
-        return "native-5-" + Toolchain.PROCESSOR;
+        return "native-6-" + Toolchain.PROCESSOR;
     }
 
     /** Throws {@link UncheckedIOException} if this machine is at fault, and not the module. */
@@ -56,16 +54,12 @@ public final class NativeEngine implements Engine {
         }
     }
 
-    /** The library is unloaded once its code and all its guests are unreachable. */
     @Override
     public Code load(ByteString compiled) throws InvalidModuleException {
-        try (var job = new Job()) {
-            NativeCode code = NativeCode.parseFrom(compiled);
-            Path library = Files.write(job.file("guest.so"), code.getLibrary().toByteArray());
-            MemorySegment enter =
-                    SymbolLookup.libraryLookup(library, Arena.ofAuto()).findOrThrow("dw_enter");
-            NativeCode shape = code.toBuilder().clearLibrary().build();
-            return (memory, host) -> new NativeGuest(enter, shape, memory, host);
+        try {
+            CodedInputStream input = compiled.newCodedInput();
+            input.enableAliasing(true);
+            return new NativeLibrary(NativeCode.parseFrom(input));
         } catch (IOException | IllegalArgumentException e) {
             throw new InvalidModuleException("its native code cannot be loaded here: " + e.getMessage(), e);
         }

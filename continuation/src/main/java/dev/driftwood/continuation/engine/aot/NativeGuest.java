@@ -69,15 +69,15 @@ final class NativeGuest implements Guest {
         NativeGuest running;
     }
 
-    private final MemorySegment enter;
+    private final NativeLibrary library;
     private final NativeCode shape;
     private final MemorySegment memory;
     private final Host host;
     private final MemorySegment instance;
     private @Nullable Throwable thrown;
 
-    NativeGuest(MemorySegment enter, NativeCode shape, MemorySegment memory, Host host) {
-        this.enter = enter;
+    NativeGuest(NativeLibrary library, NativeCode shape, MemorySegment memory, Host host) {
+        this.library = library;
         this.shape = shape;
         this.memory = memory;
         this.host = host;
@@ -133,9 +133,14 @@ final class NativeGuest implements Guest {
         INT.setVolatile(instance, (long) STOPPED, stopped ? 1 : 0);
     }
 
+    @Override
+    public boolean isStopped() {
+        return (int) INT.getVolatile(instance, (long) STOPPED) != 0;
+    }
+
     private int enter(int entry, int argument) {
         try {
-            return (int) ENTER.invokeExact(enter, instance, entry, argument);
+            return (int) ENTER.invokeExact(library.entryPoint(), instance, entry, argument);
         } catch (Throwable e) {
             throw new LinkageError("cannot enter native code", e);
         }

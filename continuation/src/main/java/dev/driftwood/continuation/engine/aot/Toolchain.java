@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs wasm2c and clang, at the lowest priority and within limits, since they share a node with its real work. */
+/** Runs wasm2c and clang, at a low priority and within limits, since they share a node with its real work. */
 final class Toolchain {
 
     /** Code is shared between nodes, so it is built for a level of the instruction set and never for one chip. */
@@ -97,7 +97,7 @@ final class Toolchain {
     }
 
     private static void run(Job job, List<String> tool) throws IOException, InvalidModuleException {
-        var command = new ArrayList<>(List.of("nice", "-n19", "prlimit", "--core=0", "--as=" + ADDRESS_SPACE_BYTES));
+        var command = new ArrayList<>(List.of("nice", "-n5", "prlimit", "--core=0", "--as=" + ADDRESS_SPACE_BYTES));
         command.add("--fsize=" + MAX_FILE_BYTES);
         command.add("--cpu=" + Job.TIME_LIMIT.toSeconds());
         command.addAll(tool);

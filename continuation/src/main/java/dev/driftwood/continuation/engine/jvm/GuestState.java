@@ -47,6 +47,7 @@ public final class GuestState extends EndiveMemory {
     }
 
     public void leave() {
+        poll();
         depth--;
     }
 }

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.engine.Guest;
+import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.engine.Skeleton;
 import dev.driftwood.continuation.wire.JvmCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Constructor;
 import run.endive.compiler.InterpreterFallback;
 import run.endive.compiler.internal.ByteClassCollector;
@@ -28,9 +31,41 @@ public final class JvmEngine implements Engine {
     /** Few, so that a call pays to load little more than the code that it runs. */
     private static final int FUNCTIONS_PER_CLASS = 8;
 
+    /** Class files are deflated. Once loaded and compiled by the JIT, they take about this many times as much. */
+    private static final long LOADED_OVER_PACKED_CLASSES = 6;
+
+    private static final long PARSED_OVER_BINARY_SKELETON = 64;
+
+    /** Endive gives each instance its own table, its own list of functions and an object for each global. */
+    private static final long GUEST_BYTES_PER_ENTRY = 8;
+
+    private static final long GUEST_BYTES_PER_GLOBAL = 64;
+
+    private record LoadedClasses(WasmModule skeleton, Constructor<? extends Machine> machine, long footprintBytes)
+            implements Code {
+        @Override
+        public Guest instantiate(MemorySegment memory, Host host) {
+            return new JvmGuest(skeleton, machine, memory, host);
+        }
+
+        @Override
+        public long heapBytesPerGuest() {
+            long tableEntries = skeleton.tableSection().tableCount() == 0
+                    ? 0
+                    : skeleton.tableSection().getTable(0).limits().min();
+            return GUEST_BYTES_PER_ENTRY
+                            * (tableEntries + skeleton.functionSection().functionCount())
+                    + GUEST_BYTES_PER_GLOBAL * skeleton.globalSection().globalCount();
+        }
+
+        /** Only the garbage collector can unload classes, which it does once nothing refers to this. */
+        @Override
+        public void close() {}
+    }
+
     @Override
     public String name() {
-        return "jvm-6";
+        return "jvm-7";
     }
 
     @Override
@@ -65,7 +100,9 @@ public final class JvmEngine implements Engine {
                     .loadClass(MAIN_CLASS)
                     .asSubclass(Machine.class)
                     .getConstructor(Instance.class);
-            return (memory, host) -> new JvmGuest(skeleton, machine, memory, host);
+            long footprint = LOADED_OVER_PACKED_CLASSES * compiled.size()
+                    + PARSED_OVER_BINARY_SKELETON * code.getSkeleton().size();
+            return new LoadedClasses(skeleton, machine, footprint);
         } catch (IOException | ReflectiveOperationException e) {
             throw new InvalidModuleException("the compiled code is damaged", e);
         }

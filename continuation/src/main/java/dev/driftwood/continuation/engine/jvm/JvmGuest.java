@@ -84,6 +84,11 @@ final class JvmGuest implements Guest {
         state.stopped = stopped;
     }
 
+    @Override
+    public boolean isStopped() {
+        return state.stopped;
+    }
+
     /** Compiled functions poll by themselves. And for some accesses the interpreter lets the offset wrap the address. */
     private void beforeInterpreting(Instruction instruction, MStack operands) {
         state.poll();

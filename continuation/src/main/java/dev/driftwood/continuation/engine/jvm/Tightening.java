@@ -37,6 +37,9 @@ final class Tightening {
     private static final String STATE = Type.getInternalName(GuestState.class);
     private static final int MAX_METHOD_BYTES = 60_000;
 
+    /** A function that calls nothing and is no longer than this returns without polling. Every other function polls. */
+    private static final int SHORT_INSTRUCTIONS = 500;
+
     private final List<AbstractInsnNode> original;
     private final MethodNode result;
     private final InstructionAdapter code;
@@ -125,12 +128,20 @@ final class Tightening {
                 poll();
             }
         } else if (!Arithmetic.emitInPlaceOf(method, code)) {
-            if (makesCalls && opcodeAt(at) >= IRETURN && opcodeAt(at) <= RETURN) {
-                callOnState("leave");
+            if (opcodeAt(at) >= IRETURN && opcodeAt(at) <= RETURN) {
+                beforeReturning();
             }
             original.get(at).accept(result);
         }
         return 1;
+    }
+
+    private void beforeReturning() {
+        if (makesCalls) {
+            callOnState("leave");
+        } else if (original.size() > SHORT_INSTRUCTIONS) {
+            callOnState("poll");
+        }
     }
 
     private int compare(Comparison comparison, int at) {

@@ -1,0 +1,63 @@
+package dev.driftwood.continuation.engine.aot;
+
+import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.engine.Guest;
+import dev.driftwood.continuation.engine.Host;
+import dev.driftwood.continuation.job.Job;
+import dev.driftwood.continuation.wire.NativeCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.ref.Cleaner;
+import java.nio.file.Files;
+
+/** A module's shared library, mapped into this process until it is closed, or until it and its guests are unreachable. */
+final class NativeLibrary implements Engine.Code {
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final NativeCode shape;
+    private final long libraryBytes;
+    private final MemorySegment entryPoint;
+    private final Cleaner.Cleanable unloading;
+
+    @SuppressWarnings("MustBeClosedChecker") // The cleanable closes the arena.
+    NativeLibrary(NativeCode code) throws IOException {
+        shape = code.toBuilder().clearLibrary().build();
+        libraryBytes = code.getLibrary().size();
+        Arena arena = Arena.ofShared();
+        unloading = CLEANER.register(this, arena::close);
+        try (var job = new Job()) {
+            try (OutputStream file = Files.newOutputStream(job.file("guest.so"))) {
+                code.getLibrary().writeTo(file);
+            }
+            entryPoint = SymbolLookup.libraryLookup(job.file("guest.so"), arena).findOrThrow("dw_enter");
+        }
+    }
+
+    MemorySegment entryPoint() {
+        return entryPoint;
+    }
+
+    @Override
+    public Guest instantiate(MemorySegment memory, Host host) {
+        return new NativeGuest(this, shape, memory, host);
+    }
+
+    @Override
+    public long footprintBytes() {
+        return libraryBytes;
+    }
+
+    /** Its globals are off the heap, but they are few, and this is the one place where they are counted. */
+    @Override
+    public long heapBytesPerGuest() {
+        return (long) shape.getInitialGlobalsCount() * Long.BYTES;
+    }
+
+    @Override
+    public void close() {
+        unloading.clean();
+    }
+}
