@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "One invocation in a hundred waits more than 3 s. Compare driftwood_function_backlog_seconds across nodes."
 
+      - alert: DriftwoodDiskLow
+        expr: driftwood_consensus_disk_low == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has only its disk reserve left. Delete objects, or add storage nodes."
+
       - alert: DriftwoodDiskFull
         expr: driftwood_consensus_disk_full == 1
         for: 1m

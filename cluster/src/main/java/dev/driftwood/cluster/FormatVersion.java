@@ -11,6 +11,9 @@ package dev.driftwood.cluster;
 public enum FormatVersion {
     V1("", "Every commit from before formats were fingerprinted, although their formats differ"),
     V2("489e28fe5efe", "The first version with a fingerprint"),
+    V3(
+            "559b337a85e2",
+            "Disk levels between replicas, the periods that records are kept, and a member's note of its cluster"),
     ;
 
     private final String fingerprint;

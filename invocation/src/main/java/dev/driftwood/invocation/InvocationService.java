@@ -18,6 +18,7 @@ import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.host.Admission;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
@@ -58,7 +59,13 @@ public final class InvocationService implements AutoCloseable {
 
     /** @param memoryBytes the budget for guest memory, continuations in transit, read buffers and waiting clients */
     public record Settings(
-            Policy placement, EngineChoice engine, boolean reuse, long memoryBytes, int cores, Path spillFolder) {}
+            Policy placement,
+            EngineChoice engine,
+            boolean reuse,
+            long memoryBytes,
+            int cores,
+            Path spillFolder,
+            Retention retention) {}
 
     /** What it needs of the modules above. */
     public record Cluster(
@@ -90,7 +97,7 @@ public final class InvocationService implements AutoCloseable {
                 memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
-        var homes = new Homes(cluster.groups());
+        var homes = new Homes(cluster.groups(), settings.retention());
         var closing = new Closing(homes, cluster.store());
         var claims = new Claims(transport);
         admission = new Admission(

@@ -51,7 +51,13 @@ final class Node implements AutoCloseable {
         var transport = new Transport(identity.id(), config.transport(), maps, meters);
         var liveness = new Liveness(transport, maps);
         groups = own(new RatisGroups(
-                identity, transport, maps, liveness, meters, config.memory().bytesFor(Share.CONSENSUS)));
+                identity,
+                transport,
+                maps,
+                liveness,
+                meters,
+                config.memory().bytesFor(Share.CONSENSUS),
+                config.store().diskReserveBytes()));
         // No peer's call may reach a replica that is closing, so the transport closes before the groups.
         own(transport);
 

@@ -17,6 +17,15 @@ public interface Machine {
      */
     ByteString apply(ByteString command, Table state, Context context);
 
+    /**
+     * Whether the command is still taken once the group's disks have only their reserve left. Return false for a command
+     * that adds data at a client's wish. Commands that free space, or that finish work which was already accepted, must
+     * return true. Only the leader asks, before it proposes the command.
+     */
+    default boolean mayUseDiskReserve(ByteString command) {
+        return true;
+    }
+
     /** Answers from one consistent state. An exception fails this query alone. */
     ByteString query(ByteString query, TableView state, Context context);
 

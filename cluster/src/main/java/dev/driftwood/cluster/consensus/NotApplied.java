@@ -6,7 +6,7 @@ public sealed class NotApplied extends GroupFailure {
         super(why);
     }
 
-    /** The leader's disk is full, or too many of its followers' are. A full leader hands over if it can. */
+    /** The group's disks have no room for this command. A leader whose own disk is full hands over if it can. */
     public static final class NoRoom extends NotApplied {
         public NoRoom(String why) {
             super(why);

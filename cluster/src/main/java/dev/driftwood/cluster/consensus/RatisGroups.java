@@ -17,6 +17,7 @@ import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.Machines;
 import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.consensus.witness.Witnesses;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
@@ -51,16 +52,21 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Upkeep upkeep;
     private boolean closed;
 
-    /** @param memoryBytes for all of RocksDB's caches and write buffers together */
+    /**
+     * @param memoryBytes for all of RocksDB's caches and write buffers together
+     * @param diskReserveBytes the free space below which only commands that {@linkplain Machine#mayUseDiskReserve may use
+     *     it} are taken
+     */
     public RatisGroups(
             Identity identity,
             Transport transport,
             MapCache maps,
             Liveness liveness,
             MeterRegistry metrics,
-            long memoryBytes)
+            long memoryBytes,
+            long diskReserveBytes)
             throws IOException {
-        this(identity, transport, maps, liveness, metrics, memoryBytes, Thrift.ofThisProcess());
+        this(identity, transport, maps, liveness, metrics, memoryBytes, diskReserveBytes, Thrift.ofThisProcess());
     }
 
     RatisGroups(
@@ -70,12 +76,13 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Liveness liveness,
             MeterRegistry metrics,
             long memoryBytes,
+            long diskReserveBytes,
             Thrift thrift)
             throws IOException {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
         var witnesses = new Witnesses(identity, transport, maps, liveness, () -> Replicas.progressOf(running.values()));
         var memory = new StateMemory(memoryBytes);
-        var reserve = new DiskReserve(identity.stateDir());
+        var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
                 identity,
                 transport,
@@ -117,6 +124,10 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 "disk.full",
                 "1 while the disk is too full for writes",
                 () -> host.reserve().wasFull() ? 1 : 0);
+        gauge(
+                "disk.low",
+                "1 while the disk has less free than its reserve",
+                () -> host.reserve().level() == DiskLevel.ROOMY ? 0 : 1);
         gauge("memory.bytes", "RocksDB's caches and write buffers", this::usedMemoryBytes);
         onApplied(upkeep::noticeSplit);
         upkeep.start();

@@ -188,7 +188,7 @@ final class TestCluster implements AutoCloseable {
             var settings = new Transport.Settings(address, address, new Secret("a secret for tests"), MEMORY_BYTES);
             var transport = new Transport(identity.id(), settings, maps, metrics);
             var groups = new RatisGroups(
-                    identity, transport, maps, new Liveness(transport, maps), metrics, MEMORY_BYTES, thrift);
+                    identity, transport, maps, new Liveness(transport, maps), metrics, MEMORY_BYTES, 0, thrift);
             address = transport.address();
             retired = false;
             identity.onRetirement(() -> retired = true);

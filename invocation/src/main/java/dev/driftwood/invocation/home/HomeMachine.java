@@ -26,6 +26,12 @@ public final class HomeMachine implements Machine {
                 .toByteString();
     }
 
+    /** Every other command ends an invocation that was accepted, or forgets one. */
+    @Override
+    public boolean mayUseDiskReserve(ByteString command) {
+        return !Entries.parse(Command.parser(), command).hasAccept();
+    }
+
     @Override
     public ByteString query(ByteString id, TableView state, Context context) {
         Verdict.Builder verdict = Verdict.newBuilder();

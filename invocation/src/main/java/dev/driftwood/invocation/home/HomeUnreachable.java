@@ -1,12 +1,22 @@
 package dev.driftwood.invocation.home;
 
-/** A majority of an invocation's home did not answer in time. */
+import dev.driftwood.cluster.consensus.NotApplied;
+
+/** A majority of an invocation's home did not answer in time, or had no room for the command. */
 public final class HomeUnreachable extends Exception {
     private final boolean mayApply;
 
     HomeUnreachable(boolean mayApply, Exception cause) {
-        super("the invocation's home shard did not answer: " + cause.getMessage(), cause);
+        super(
+                "the invocation's home shard "
+                        + (cause instanceof NotApplied.NoRoom ? "has no room: " : "did not answer: ")
+                        + cause.getMessage(),
+                cause);
         this.mayApply = mayApply;
+    }
+
+    boolean isForLackOfRoom() {
+        return getCause() instanceof NotApplied.NoRoom;
     }
 
     /** Whether the command may have been applied, or may be yet. */

@@ -28,9 +28,19 @@ public final class Homes {
     private static final int MAX_PROPOSALS = 5;
 
     private final GroupCalls groups;
+    private final Retention retention;
 
     public Homes(GroupCalls groups) {
+        this(groups, Retention.DEFAULT);
+    }
+
+    public Homes(GroupCalls groups, Retention retention) {
         this.groups = groups;
+        this.retention = retention;
+    }
+
+    Retention retention() {
+        return retention;
     }
 
     public Optional<Entry> find(String id) throws HomeUnreachable {
@@ -45,7 +55,17 @@ public final class Homes {
     /** Granted if this very send was accepted. The verdict holds the id's entry either way. */
     public Verdict accept(Request request, FirstStep first) throws HomeUnreachable {
         var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
-        return commit(KeyHash.of(request.getId()), Command.newBuilder().setAccept(accept));
+        try {
+            return commit(KeyHash.of(request.getId()), Command.newBuilder().setAccept(accept));
+        } catch (HomeUnreachable e) {
+            if (e.mayApply() || !e.isForLackOfRoom()) {
+                throw e;
+            }
+            // Joining an invocation that an earlier send made takes no room.
+            return Verdict.newBuilder()
+                    .setEntry(find(request.getId()).orElseThrow(() -> e))
+                    .build();
+        }
     }
 
     /** Granted if this intent is step {@code step} of the invocation's history. The verdict holds home's mark. */
@@ -99,7 +119,7 @@ public final class Homes {
 
     /** Returns whether more entries have expired than it could drop at once. */
     boolean expire(ShardId home, long period) throws HomeUnreachable {
-        var expire = Command.Expire.newBuilder().setPeriod(period);
+        var expire = Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(retention.periodsKept());
         return commit(home, Command.newBuilder().setExpire(expire)).getGranted();
     }
 

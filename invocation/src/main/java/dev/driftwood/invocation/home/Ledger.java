@@ -48,8 +48,6 @@ import java.util.Optional;
  * No clock is part of this argument. Ages and periods only decide when to give up and when to forget.
  */
 final class Ledger {
-    /** Ended invocations are kept for this many periods: 24 hours of whole ones, and one at either end. */
-    static final int PERIODS_KEPT = 24 * 6 + 2;
 
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
@@ -196,7 +194,7 @@ final class Ledger {
 
     private Verdict expire(Command.Expire expire) {
         entries.enterPeriod(expire.getPeriod());
-        long lastToDrop = entries.counters().getPeriod() - PERIODS_KEPT;
+        long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
         int dropped = entries.dropOldest(entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE);
         return Verdict.newBuilder().setGranted(dropped == MAX_EXPIRED_AT_ONCE).build();
     }

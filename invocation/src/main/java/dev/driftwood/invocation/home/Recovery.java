@@ -46,7 +46,6 @@ public final class Recovery {
     private static final Duration LEAST_TIME_LIMIT = Duration.ofSeconds(18);
 
     static final int MAX_ATTEMPTS = 5;
-    static final Duration PERIOD = Duration.ofMinutes(10);
 
     private static final Duration AGE_STEP = Duration.ofSeconds(1);
     private static final int MAX_AGED_AT_ONCE = 20_000;
@@ -225,7 +224,8 @@ public final class Recovery {
         if (counters.getPeriod() != period) {
             period = counters.getPeriod();
             periodSeenAt = now();
-        } else if (leads && now() - periodSeenAt >= PERIOD.toNanos()) {
+        } else if (leads
+                && now() - periodSeenAt >= node.homes().retention().period().toNanos()) {
             periodSeenAt = now();
             long next = period + 1;
             spawn(() -> {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** The parts of forgetting, which take too long for the simulator to reach. */
 class LedgerTest {
+    private static final long PERIODS_KEPT = Retention.DEFAULT.periodsKept();
+
     private final MemoryTable table = new MemoryTable();
     private final Ledger ledger = new Ledger(new ShardId(1), Era.of(0), new Entries.Editor(table));
 
@@ -39,7 +41,7 @@ class LedgerTest {
         expire(5 + 24 * 6 + 1);
         assertThat(accept("id", 2).getGranted()).isFalse();
 
-        expire(5 + Ledger.PERIODS_KEPT);
+        expire(5 + PERIODS_KEPT);
         Verdict again = accept("id", 3);
         assertThat(again.getGranted()).isTrue();
         assertThat(again.getEntry().getSequence()).isGreaterThan(sequence);
@@ -49,7 +51,7 @@ class LedgerTest {
     @Test
     void anUnfinishedInvocationNeverExpires() {
         long sequence = accept("id", 1).getEntry().getSequence();
-        expire(10L * Ledger.PERIODS_KEPT);
+        expire(10L * PERIODS_KEPT);
 
         assertThat(intend(sequence).getGranted()).isTrue();
     }
@@ -62,9 +64,9 @@ class LedgerTest {
             finish(sequence, 1);
         }
 
-        assertThat(expire(Ledger.PERIODS_KEPT)).isTrue();
-        assertThat(expire(Ledger.PERIODS_KEPT)).isTrue();
-        assertThat(expire(Ledger.PERIODS_KEPT)).isFalse();
+        assertThat(expire(PERIODS_KEPT)).isTrue();
+        assertThat(expire(PERIODS_KEPT)).isTrue();
+        assertThat(expire(PERIODS_KEPT)).isFalse();
         assertThat(table.size()).isOne();
     }
 
@@ -82,7 +84,7 @@ class LedgerTest {
                     .contains(InvocationNumber.of(entry).home());
             assertThat(finish(entry.getSequence(), 0).getGranted()).isEqualTo(stayed);
         }
-        expire(Ledger.PERIODS_KEPT);
+        expire(PERIODS_KEPT);
 
         assertThat(table.size()).isOne();
     }
@@ -118,7 +120,8 @@ class LedgerTest {
     }
 
     private boolean expire(long period) {
-        return apply(Command.newBuilder().setExpire(Command.Expire.newBuilder().setPeriod(period)))
+        return apply(Command.newBuilder()
+                        .setExpire(Command.Expire.newBuilder().setPeriod(period).setPeriodsKept(PERIODS_KEPT)))
                 .getGranted();
     }
 

@@ -13,6 +13,7 @@ import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.EngineChoice;
+import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.placement.Policy;
 import dev.driftwood.store.StoreSettings;
 import java.nio.file.Path;
@@ -106,7 +107,9 @@ public record NodeConfig(
                 file.valueOr("on", Setting.REUSE, Values::onOrOff),
                 memory.bytesFor(Share.FUNCTIONS),
                 Runtime.getRuntime().availableProcessors(),
-                dataDir.resolve("spill"));
+                dataDir.resolve("spill"),
+                file.optional(Setting.KEEP_RECORDS, text -> new Retention(Values.duration(text)))
+                        .orElse(Retention.DEFAULT));
     }
 
     private static Gateway.Settings gateway(

@@ -37,6 +37,7 @@ enum Setting {
     PLACEMENT("placement"),
     ENGINE("engine"),
     REUSE("reuse"),
+    KEEP_RECORDS("invocation.keep_records"),
     TOKEN("auth.token", Kind.SECRET),
     ACCESS_KEY("auth.access_key"),
     SECRET_KEY("auth.secret_key", Kind.SECRET);

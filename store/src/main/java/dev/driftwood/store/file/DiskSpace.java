@@ -1,5 +1,6 @@
 package dev.driftwood.store.file;
 
+import dev.driftwood.cluster.consensus.state.DiskReserve;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,15 +11,13 @@ import java.nio.file.Path;
  * Keeps files from filling the disk. What is left, the reserve, lets the logs go on, and with them reads and deletes.
  */
 public final class DiskSpace {
-    /** However large the reserve is set, a small disk still gives most of its room to files. */
-    private static final int MAX_RESERVE_SHARE = 4;
 
     private final File folder;
     private final long reserveBytes;
 
     DiskSpace(Path folder, long reserveBytes) {
         this.folder = folder.toFile();
-        this.reserveBytes = Math.min(reserveBytes, this.folder.getTotalSpace() / MAX_RESERVE_SHARE);
+        this.reserveBytes = DiskReserve.sizeOn(folder, reserveBytes);
     }
 
     /** Whether half of the reserve has gone too, so that even small values should be kept out of the logs. */

@@ -88,6 +88,18 @@ public final class ObjectMachine implements Machine {
         return applied.setClock(state.getClock());
     }
 
+    /** A numbered write is that of an accepted invocation, which is owed an end. */
+    @Override
+    public boolean mayUseDiskReserve(ByteString encoded) {
+        return !addsClientsData(Rows.parse(encoded, Command.parser()));
+    }
+
+    private static boolean addsClientsData(Command command) {
+        Write write = command.getWrite();
+        return ((write.hasPut() || write.hasAppend()) && !write.hasNumbered())
+                || command.getSeveral().getCommandsList().stream().anyMatch(ObjectMachine::addsClientsData);
+    }
+
     @Override
     public ByteString query(ByteString encoded, TableView table, Context context) {
         Query query = Rows.parse(encoded, Query.parser());

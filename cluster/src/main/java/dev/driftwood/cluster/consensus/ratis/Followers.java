@@ -5,14 +5,15 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.read;
 import static dev.driftwood.cluster.consensus.ratis.Internals.write;
 
+import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.identity.NodeId;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -22,7 +23,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.jspecify.annotations.Nullable;
 
-/** What a leader knows of its peers: how far each has got, whose disk is full, and which is the spare. Thread-safe. */
+/** What a leader knows of its peers: how far each has got, whose disk is short of room, and which is the spare. Thread-safe. */
 final class Followers {
     private static final Field PREVIOUS_PEERS = field(inner("RaftConfigurationImpl"), "oldConf");
     private static final Field LISTENERS = field(inner("PeerConfiguration"), "listeners");
@@ -30,7 +31,8 @@ final class Followers {
     private final ReplicaHost host;
     private final State state;
     private final Map<NodeId, Follower> followers = new ConcurrentHashMap<>();
-    private final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
+    /** Only those that are short of room. */
+    private final Map<NodeId, DiskLevel> disks = new ConcurrentHashMap<>();
 
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
@@ -44,6 +46,7 @@ final class Followers {
     Follower enlist(RaftServer.Division division, LeaderState leader, FollowerInfo info) {
         forgetPreviousListeners(division.getRaftConf());
         followers.values().removeIf(follower -> !follower.isMember());
+        disks.keySet().retainAll(followers.keySet());
         spare.set(null);
         NodeId node = RatisTerms.node(info.getId());
         var follower = Follower.of(division, leader, info, new Place(node, division));
@@ -56,22 +59,43 @@ final class Followers {
         return Optional.ofNullable(followers.get(node)).filter(follower -> !follower.dismissIfGone());
     }
 
-    void noteDisk(NodeId node, boolean isFull) {
-        var _ = isFull ? fullDisks.add(node) : fullDisks.remove(node);
+    void noteDisk(NodeId node, DiskLevel level) {
+        var _ = level == DiskLevel.ROOMY ? disks.remove(node) : disks.put(node, level);
     }
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
     boolean isSparedEntries(NodeId node) {
-        return fullDisks.contains(node) && hasRoom();
+        return diskOf(node) == DiskLevel.FULL && hasRoom();
     }
 
     /** Whether a majority of the voters, this one among them, has room for more commands. */
     boolean hasRoom() {
         var roster = state.context().roster();
         long roomy = roster.voters().stream()
-                .filter(voter -> !fullDisks.contains(voter))
+                .filter(voter -> diskOf(voter) != DiskLevel.FULL)
                 .count();
         return !host.reserve().isFull() && roomy >= roster.majority();
+    }
+
+    /**
+     * Whether the group may add data: see {@link DiskReserve}. The last word of a voter that has fallen silent does not
+     * hold the group up, since that voter takes no entries.
+     */
+    boolean mayGrow() {
+        var roster = state.context().roster();
+        int roomy = 0;
+        for (NodeId voter : roster.voters()) {
+            DiskLevel level = diskOf(voter);
+            if (level == DiskLevel.CRITICAL && !host.liveness().isSuspect(voter)) {
+                return false;
+            }
+            roomy += level == DiskLevel.ROOMY ? 1 : 0;
+        }
+        return roomy >= roster.majority();
+    }
+
+    private DiskLevel diskOf(NodeId node) {
+        return node.equals(host.self()) ? host.reserve().level() : disks.getOrDefault(node, DiskLevel.ROOMY);
     }
 
     void beatEarly(Pulses pulses, boolean isQuiet) {
@@ -80,7 +104,7 @@ final class Followers {
                 follower.cadence().hurry();
             } else if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
-                        .filter(_ -> !fullDisks.contains(node))
+                        .filter(_ -> !disks.containsKey(node))
                         .ifPresentOrElse(
                                 rest -> pulses.add(node, rest, follower, isQuiet),
                                 follower.appender()::triggerHeartbeat);

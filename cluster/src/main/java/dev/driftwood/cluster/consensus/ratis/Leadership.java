@@ -70,6 +70,11 @@ public final class Leadership {
         return followers.hasRoom();
     }
 
+    /** Whether the voters' disks have room for new data, as far as a leader knows. */
+    public boolean mayGrow() {
+        return followers.mayGrow();
+    }
+
     /** How many committed entries the slowest peer lacks. Only a leader knows, and any other replica says 0. */
     public long lag() {
         long committed = division.getRaftLog().getLastCommittedIndex();

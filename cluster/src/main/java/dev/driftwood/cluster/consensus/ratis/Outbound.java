@@ -163,7 +163,7 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         try {
             Envelope reply = host.transport().call(peer, Raft.MESSAGE, request, Deadline.after(CALL_TIMEOUT));
             own.receivedFrom(peer, reply);
-            followers.noteDisk(peer, reply.getDiskFull());
+            followers.noteDisk(peer, reply.getDisk());
             return reply;
         } catch (CallFailed e) {
             throw undelivered(e);

@@ -80,7 +80,7 @@ final class Standing {
                 .setBody(RatisTerms.bytes(message))
                 .setProgress(progress())
                 .setCounter(host.witnesses().counter())
-                .setDiskFull(host.reserve().wasFull())
+                .setDisk(host.reserve().level())
                 .setLacksState(lacksState())
                 .build();
     }

@@ -3,15 +3,18 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
  * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
- * bounded tail is kept for them. One thread owns it.
+ * bounded tail is kept for them. While the disk is short of room it also gives back what it can: the part of that tail
+ * which no peer is likely to need, and the space of deleted rows. One thread owns it.
  */
 final class Compaction {
     /** Ratis keeps about a hundred bytes of heap for each entry on disk. */
@@ -23,15 +26,26 @@ final class Compaction {
     /** So that quiet groups give their write buffers back. */
     private static final Duration FLUSH_AFTER = Duration.ofSeconds(30);
 
+    private static final Duration FLUSH_AFTER_WHEN_SHORT = Duration.ofSeconds(3);
+    /** Dropping deleted rows may rewrite a whole state, so a large state does that seldom. */
+    private static final long REWRITTEN_BYTES_A_SECOND = 2 << 20;
+    /** What one of RocksDB's compactions may write before it deletes its inputs. */
+    private static final long LARGEST_REWRITE_BYTES = 128 << 20;
+
     private record Flush(long index, long appliedBytes) {}
 
     private final State state;
     private final Raft raft;
+    private final DiskReserve reserve;
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
+    private Deadline dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
+    private Deadline nextRewrite = Deadline.after(Duration.ZERO);
+    private long appliedAtLastRound = -1;
     private long expendable = -1;
 
-    Compaction(State state, Raft raft) {
+    Compaction(State state, Raft raft, DiskReserve reserve) {
+        this.reserve = reserve;
         this.state = state;
         this.raft = raft;
         flushes.add(new Flush(state.applied().getIndex(), 0));
@@ -42,14 +56,44 @@ final class Compaction {
         long appliedBytes = raft.appliedBytes();
         boolean grown =
                 entries >= FLUSH_AFTER_ENTRIES || appliedBytes - flushes.getLast().appliedBytes >= FLUSH_AFTER_BYTES;
-        if (entries == 0 || !(grown || due.hasPassed())) {
-            return;
+        boolean reclaims = reserve.level() != DiskLevel.ROOMY && dueWhenShort.hasPassed();
+        if (reclaims) {
+            dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
+            shortenTail();
+            dropDeletedRows();
         }
+        if (reclaims || (entries > 0 && (grown || due.hasPassed()))) {
+            flushAndTrim(appliedBytes);
+        }
+    }
+
+    /** A follower has had a few seconds to fetch what was applied by the last round. A leader knows if one has not. */
+    private void shortenTail() {
+        long applied = state.applied().getIndex();
+        long needed = Math.min(appliedAtLastRound, applied - raft.leadership().lag());
+        expendable = Math.max(expendable, needed);
+        appliedAtLastRound = applied;
+    }
+
+    private void dropDeletedRows() throws NotApplied {
+        if (nextRewrite.hasPassed()) {
+            long bytes = state.bytesOnDisk();
+            if (reserve.hasRoomFor(Math.min(bytes, LARGEST_REWRITE_BYTES)) && state.compactDeletions()) {
+                nextRewrite = Deadline.after(Duration.ofSeconds(bytes / REWRITTEN_BYTES_A_SECOND));
+            }
+        }
+    }
+
+    private void flushAndTrim(long appliedBytes) throws NotApplied {
         Applied flushed = state.flush();
         due = Deadline.after(FLUSH_AFTER);
-        flushes.add(new Flush(flushed.getIndex(), appliedBytes));
+        if (flushed.getIndex() > flushes.getLast().index) {
+            flushes.add(new Flush(flushed.getIndex(), appliedBytes));
+        }
         expendable = Math.max(expendable, flushed.getIndex() - KEPT_ENTRIES);
-        while (flushes.getFirst().index < expendable || appliedBytes - flushes.getFirst().appliedBytes > KEPT_BYTES) {
+        while (flushes.size() > 1
+                && (flushes.getFirst().index < expendable
+                        || appliedBytes - flushes.getFirst().appliedBytes > KEPT_BYTES)) {
             expendable = Math.max(expendable, flushes.removeFirst().index);
         }
         raft.compact(flushed, expendable);

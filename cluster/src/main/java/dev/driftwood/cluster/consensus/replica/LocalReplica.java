@@ -8,6 +8,7 @@ import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.consensus.ratis.Leadership;
 import dev.driftwood.cluster.consensus.ratis.Predecessor;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
@@ -72,7 +73,7 @@ public final class LocalReplica implements Replica {
         }
         proposer = new Proposer(this::commit, host.thrift()::gap);
         barrier = new ReadBarrier(host, folder.group(), raft);
-        compaction = new Compaction(state, raft);
+        compaction = new Compaction(state, raft, host.reserve());
         snapshots = new SnapshotReceiver(host, folder);
         commits = Timer.builder("driftwood.consensus.commit")
                 .description("From appending an entry at its leader to having applied it")
@@ -134,9 +135,13 @@ public final class LocalReplica implements Replica {
         return state.applied();
     }
 
-    /** Whether a majority has room on its disks, as far as a leader knows. */
-    public boolean hasRoom() {
-        return raft.leadership().hasRoom();
+    /** Whether the group's disks have room for the command, as far as a leader knows. */
+    public boolean hasRoomFor(Command command) {
+        Leadership leadership = raft.leadership();
+        return leadership.hasRoom()
+                && (leadership.mayGrow()
+                        || (command.getMachine() != Lineage.SPLIT_STEP
+                                && host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody())));
     }
 
     /** Commits a command, if this replica leads. */

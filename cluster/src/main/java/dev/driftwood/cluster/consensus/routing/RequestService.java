@@ -47,7 +47,7 @@ public record RequestService(ReplicaHost host, Replicas replicas) {
             return notApplied(
                     "the leader has no machine " + request.getCommand().getMachine());
         }
-        if (!replica.hasRoom()) {
+        if (!replica.hasRoomFor(request.getCommand())) {
             return Reply.newBuilder()
                     .setNoRoom("the disks of " + replica.group() + " are full")
                     .build();

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.state;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -12,9 +13,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps room for elections when the disk is full, because a group without a leader cannot serve reads. The room is a
- * file of ballast, so that nothing else on the machine can take it. It is given up a little at a time, or whatever
- * is filling the disk would take that too.
+ * Tells how much room this node's disk has, and keeps the last of it for the work that frees space.
+ *
+ * <pre>
+ * level      free space is below      a group takes
+ * ROOMY                               every command
+ * LOW        the reserve              no new data, once a majority of its voters is here
+ * CRITICAL   an eighth of the reserve no new data, since its log would go on to fill this disk
+ * FULL       16 MiB                   nothing on this disk. The other voters carry on without it
+ * </pre>
+ *
+ * <p>So the cluster's own writes stop while there is still room to delete, to expire and to settle. A disk becomes full
+ * only if something else fills it. Even then elections go on, because a group without a leader cannot serve reads. Their
+ * room is a file of ballast, so that nothing else on the machine can take it. It is given up a little at a time, or
+ * whatever is filling the disk would take that too.
  */
 public final class DiskReserve {
     private static final Logger log = LoggerFactory.getLogger(DiskReserve.class);
@@ -29,28 +41,60 @@ public final class DiskReserve {
     /** Enough for a vote in every group, which cannot wait for the next slice. */
     private static final long CRUMB_BYTES = 256 << 10;
 
+    /** However large the reserve is set, a small disk still gives most of its room to data. */
+    private static final int MAX_SHARE_OF_DISK = 4;
+
+    private static final int CRITICAL_SHARE_OF_RESERVE = 8;
+
+    private final long reserveBytes;
+    private final long criticalBytes;
+    private volatile long lastUsableBytes;
     private final Path ballast;
     private final FileStore disk;
     private volatile boolean full;
     private Deadline nextSlice = Deadline.after(Duration.ZERO);
 
-    public DiskReserve(Path folder) throws IOException {
+    public DiskReserve(Path folder, long configuredBytes) throws IOException {
         ballast = folder.resolve("ballast");
         disk = Files.getFileStore(folder);
+        reserveBytes = sizeOn(folder, configuredBytes);
+        criticalBytes = Math.min(reserveBytes, Math.max(ROOMY_ABOVE_BYTES, reserveBytes / CRITICAL_SHARE_OF_RESERVE));
+        lastUsableBytes = usableBytes();
         if (ballast.toFile().length() != BALLAST_BYTES) {
             full = true;
             replenish();
         }
     }
 
-    /** Whether new commands must be refused. It looks at the disk, which takes a few microseconds. */
+    /** The reserve that the disk under {@code folder} keeps, given the configured size. */
+    public static long sizeOn(Path folder, long configuredBytes) {
+        return Math.min(configuredBytes, folder.toFile().getTotalSpace() / MAX_SHARE_OF_DISK);
+    }
+
+    /** The level at the last call of {@link #isFull}. */
+    public DiskLevel level() {
+        if (full) {
+            return DiskLevel.FULL;
+        }
+        long usable = lastUsableBytes;
+        return usable < criticalBytes ? DiskLevel.CRITICAL : usable < reserveBytes ? DiskLevel.LOW : DiskLevel.ROOMY;
+    }
+
+    /** Whether so many bytes could be written without making the disk full. */
+    public boolean hasRoomFor(long bytes) {
+        return usableBytes() - bytes >= FULL_BELOW_BYTES;
+    }
+
+    /** Whether all commands must be refused. It looks at the disk, which takes a few microseconds. */
     public boolean isFull() {
         keepRoomForVotes();
         return full;
     }
 
     public void keepRoomForVotes() {
-        if (usableBytes() < FULL_BELOW_BYTES) {
+        long usable = usableBytes();
+        lastUsableBytes = usable;
+        if (usable < FULL_BELOW_BYTES) {
             makeRoom();
         }
     }

@@ -27,6 +27,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -258,6 +259,31 @@ public final class State implements AutoCloseable {
                 var waiting = new FlushOptions().setWaitForFlush(true)) {
             db.flush(waiting);
             return still.at.applied;
+        } catch (RocksDBException e) {
+            throw condemn(failedWrite(e));
+        }
+    }
+
+    /** The size of its table files. */
+    public long bytesOnDisk() throws NotApplied {
+        try (var _ = new Still()) {
+            return db.getLiveFilesMetaData().stream()
+                    .mapToLong(LiveFileMetaData::size)
+                    .sum();
+        }
+    }
+
+    /**
+     * Has RocksDB move deletions one level down, in the background, and returns whether there are any. A deleted row
+     * gives its space back only when its deletion reaches it, which otherwise takes further writes.
+     */
+    public boolean compactDeletions() throws NotApplied {
+        try (var _ = new Still()) {
+            boolean hasDeletions = db.getLiveFilesMetaData().stream().anyMatch(file -> file.numDeletions() > 0);
+            if (hasDeletions) {
+                db.suggestCompactRange();
+            }
+            return hasDeletions;
         } catch (RocksDBException e) {
             throw condemn(failedWrite(e));
         }

@@ -134,7 +134,7 @@ final class Filling implements AutoCloseable {
     private void fill(int period) {
         for (Feed feed : feeds.values()) {
             var command = dev.driftwood.invocation.wire.Command.newBuilder();
-            command.getExpireBuilder().setPeriod(period);
+            command.getExpireBuilder().setPeriod(period).setPeriodsKept(PERIODS);
             feed.add(HOME, command);
         }
         feedEach(period, holdings.objects(), holdings::name, this::addObject);

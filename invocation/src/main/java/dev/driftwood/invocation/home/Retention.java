@@ -1,0 +1,34 @@
+package dev.driftwood.invocation.home;
+
+import java.time.Duration;
+
+/**
+ * How long a home keeps the record of an ended invocation, at least. A log has no clock, so a home counts periods, which
+ * its leader ends.
+ */
+public record Retention(Duration length) {
+    /** A record must outlast every repeat of the command that accepted it, or a repeat would accept it again. */
+    private static final Duration SHORTEST = Duration.ofSeconds(10);
+
+    private static final int MOST_PERIODS = 144;
+    private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+    private static final Duration LONGEST_PERIOD = Duration.ofMinutes(10);
+
+    public static final Retention DEFAULT = new Retention(Duration.ofHours(24));
+
+    public Retention {
+        if (length.compareTo(SHORTEST) < 0) {
+            throw new IllegalArgumentException("records must be kept for at least " + SHORTEST.toSeconds() + "s");
+        }
+    }
+
+    Duration period() {
+        return Duration.ofMillis(
+                Math.clamp(length.toMillis() / MOST_PERIODS, SHORTEST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));
+    }
+
+    /** Enough whole periods to cover the length, and a part of one at either end. */
+    public long periodsKept() {
+        return Math.ceilDiv(length.toMillis(), period().toMillis()) + 2;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.driftwood.lab.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.host.Tool;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A key that may write nothing sends invocations until their records have filled the disks. */
+class RecordsFillDisksTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final int SMALL_DISK_MIB = 320;
+    private static final int CALLS_IN_A_ROUND = 24;
+    private static final int MOST_ROUNDS = 400;
+
+    /** With one small disk among large ones, that disk alone must stop the growth. */
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void theOwnerCanStillDeleteAndRevokeAndTheClusterRecoversOnceRecordsExpire(int smallDisks) throws IOException {
+        LocalCluster nodes = LAB.create(ClusterSpec.of(3, 0).withSetting("cluster.shards", "4"));
+        var mounts = new ArrayList<String>();
+        try {
+            for (LabNode node : nodes.nodes().subList(0, smallDisks)) {
+                String folder = Folders.create(node.dataDir()).toString();
+                assumeTrue(
+                        Tool.of("mount", "-t", "tmpfs", "-o", "size=" + SMALL_DISK_MIB + "m", "small", folder)
+                                .succeeds(),
+                        "mounting needs root");
+                mounts.add(folder);
+            }
+            fillAndRecover(TestCluster.on(nodes.start()));
+        } finally {
+            nodes.killAll();
+            mounts.forEach(folder -> Tool.of("umount", "--lazy", folder).run());
+        }
+    }
+
+    private static void fillAndRecover(TestCluster cluster) throws IOException {
+        DriftwoodClient owner = cluster.client();
+        cluster.deployGuest("noise", "noise");
+        cluster.putSource("test/large", "to be deleted");
+        JsonNode key = owner.send(
+                        "POST",
+                        "/v1/keys",
+                        BodyPublishers.ofString("{\"name\": \"no-writes\", \"invoke\": [\"noise\"]}"))
+                .orThrow()
+                .json();
+        var caller = new DriftwoodClient(owner.url(), key.path("token").asText());
+        InvocationReply first =
+                Retrying.untilEnded(TestCluster.PATIENCE, () -> caller.invokeAs("first", "noise", "{}"));
+
+        List<InvocationReply> round;
+        int rounds = 0;
+        do {
+            assertThat(rounds++).isLessThan(MOST_ROUNDS);
+            round = Parallel.map(
+                    IntStream.range(0, CALLS_IN_A_ROUND).boxed().toList(), 6, _ -> caller.invoke("noise", "{}"));
+            assertThat(round).extracting(InvocationReply::state).isSubsetOf("succeeded", "refused");
+        } while (!round.stream().allMatch(reply -> reply.errorMessage().contains("has no room")));
+
+        assertThat(round).extracting(InvocationReply::status).containsOnly(503);
+        assertThat(caller.invokeAs("first", "noise", "{}").json()).isEqualTo(first.json());
+        owner.delete("test/large").orThrow();
+        owner.send("DELETE", "/v1/keys/" + key.path("access_key").asText()).orThrow();
+        assertThat(caller.invoke("noise", "{}").status()).isIn(401, 403);
+        assertThat(cluster.nodes().nodes())
+                .allMatch(LabNode::isRunning)
+                .noneMatch(node -> node.log().contains("The disk is full"));
+
+        // The nodes also have to start on these disks.
+        cluster.nodes().killAll();
+        cluster.nodes().nodes().forEach(node -> node.setSetting("invocation.keep_records", "10s"));
+        cluster.nodes().start();
+        await().atMost(TestCluster.PATIENCE)
+                .until(() ->
+                        cluster.nodes().node("s0").dataDir().toFile().getUsableSpace() > ((SMALL_DISK_MIB / 2) << 20));
+        assertThat(cluster.invoke(cluster.nodes().node("s0"), "again", "noise", "{}")
+                        .succeeded())
+                .isTrue();
+        cluster.putSource("test/large", "there is room again");
+    }
+}
