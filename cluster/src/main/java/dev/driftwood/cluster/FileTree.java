@@ -23,6 +23,15 @@ public final class FileTree {
         }
     }
 
+    /** The first of {@code NAME}, {@code NAME-2}, {@code NAME-3} and so on that does not exist in the folder. */
+    public static Path unusedName(Path folder, String name) {
+        Path path = folder.resolve(name);
+        for (int number = 2; Files.exists(path); number++) {
+            path = folder.resolve(name + "-" + number);
+        }
+        return path;
+    }
+
     /** Deletes the folder and all that is in it, if it exists. */
     public static void delete(Path root) throws IOException {
         if (!Files.exists(root)) {

@@ -1,10 +1,12 @@
 package dev.driftwood.cluster.consensus;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.ratis.Thrift;
 import dev.driftwood.cluster.consensus.replica.Ambition;
+import dev.driftwood.cluster.consensus.replica.DiscardedCopyCollector;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.replica.PeerService;
 import dev.driftwood.cluster.consensus.replica.Replicas;
@@ -31,6 +33,7 @@ import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +53,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Replicas replicas;
     private final Router router;
     private final Upkeep upkeep;
+    private final Chore collector;
     private boolean closed;
 
     /**
@@ -98,6 +102,10 @@ public final class RatisGroups implements Groups, AutoCloseable {
         replicas = new Replicas(host, running, replica -> appliedListeners.forEach(each -> each.accept(replica)));
         router = new Router(host, replicas);
         upkeep = new Upkeep(host, replicas, router::stateOf);
+        collector = new Chore(
+                "discarded-copies",
+                DiscardedCopyCollector.INTERVAL,
+                new DiscardedCopyCollector(host, router::stateOf, InstantSource.system()));
     }
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
@@ -131,6 +139,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         gauge("memory.bytes", "RocksDB's caches and write buffers", this::usedMemoryBytes);
         onApplied(upkeep::noticeSplit);
         upkeep.start();
+        collector.start();
     }
 
     /** Whether this node's replicas may take part in their groups. */
@@ -218,6 +227,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     public synchronized void close() {
         if (!closed) {
             closed = true;
+            collector.close();
             upkeep.close();
             host.witnesses().close();
             replicas.close();

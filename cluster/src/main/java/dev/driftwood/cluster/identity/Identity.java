@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * DATA/members/s3-00c0ffee12345678/identity   the id again, sealed. Without it the folder is rubbish
  * DATA/members/s3-00c0ffee12345678/...        votes, logs and tables: all that this member ever promised
- * DATA/retired/                               the last member's folder, never read again but kept for an operator
+ * DATA/retired/, DATA/retired-2/              earlier members' folders, kept until their groups are whole again
  * DATA/...                                    what any member may reuse, such as checksummed object files
  * </pre>
  *
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Identity {
     private static final Logger log = LoggerFactory.getLogger(Identity.class);
     private static final int FORMAT = FormatVersion.current().number();
+    private static final String RETIRED = "retired";
 
     private final NodeId id;
     private final Path stateDir;
@@ -61,9 +63,7 @@ public final class Identity {
                 return new Identity(found.get(), folders.getFirst(), false);
             }
             for (Path folder : folders) {
-                Path retired = dataDir.resolve("retired");
-                FileTree.delete(retired);
-                Files.move(folder, retired);
+                Files.move(folder, FileTree.unusedName(dataDir, RETIRED));
             }
         }
         var id = new NodeId(name, new SecureRandom().nextLong());
@@ -86,6 +86,14 @@ public final class Identity {
     /** The folder for state that is void once this identity is. */
     public Path stateDir() {
         return stateDir;
+    }
+
+    /** The folders that earlier members left on this disk. */
+    public List<Path> retiredFolders() throws IOException {
+        try (var siblings = Files.list(stateDir.resolve("../..").normalize())) {
+            return siblings.filter(path -> path.getFileName().toString().matches(RETIRED + "(-[0-9]+)?"))
+                    .toList();
+        }
     }
 
     /**

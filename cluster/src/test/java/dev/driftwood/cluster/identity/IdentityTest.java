@@ -41,6 +41,17 @@ class IdentityTest {
     }
 
     @Test
+    void aSecondRetirementKeepsWhatTheFirstLeft() throws IOException {
+        Identity first = Identity.open(disk, "s0");
+        Files.writeString(first.stateDir().resolve("log"), "perhaps the last copy");
+        first.retire("its disk is old");
+        Identity.open(disk, "s0").retire("and again");
+
+        assertThat(Identity.open(disk, "s0").retiredFolders()).hasSize(2);
+        assertThat(disk.resolve("retired/log")).exists();
+    }
+
+    @Test
     void aDamagedIdentityIsNotGuessedAt() throws IOException {
         Identity old = Identity.open(disk, "s0");
         Path seal = old.stateDir().resolve("identity");

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -25,7 +26,7 @@ import java.util.Optional;
  * groups/7/arrived/    a leader's whole state, which is to replace the log and the database
  * groups/7/removed     there is no replica: the log and the database are rubbish
  * groups/7/past        the Progress at which a replica was last removed or discarded: see Predecessor
- * groups/7/damaged/    the last discarded replica's files, never read again but kept for an operator
+ * groups/7/damaged/    a discarded replica's files, then damaged-2 and so on: see DiscardedCopyCollector
  * </pre>
  *
  * <p>Why this is safe: each change is decided by one atomic step, the appearance of {@code arrived} or {@code removed}.
@@ -33,6 +34,27 @@ import java.util.Optional;
  */
 record ReplicaFolder(GroupId group, Path path) {
     private static final int FORMAT = 1;
+    private static final String DAMAGED = "damaged";
+
+    /** The folders of every group that the member with this state folder has had a replica of. */
+    static List<ReplicaFolder> allIn(Path stateDir) throws IOException {
+        Path groups = stateDir.resolve("groups");
+        if (!Files.exists(groups)) {
+            return List.of();
+        }
+        try (var paths = Files.list(groups)) {
+            return paths.map(path -> new ReplicaFolder(
+                            GroupId.of(Integer.parseInt(path.getFileName().toString())), path))
+                    .toList();
+        }
+    }
+
+    List<Path> damagedCopies() throws IOException {
+        try (var children = Files.list(path)) {
+            return children.filter(child -> child.getFileName().toString().matches(DAMAGED + "(-[0-9]+)?"))
+                    .toList();
+        }
+    }
 
     LogFolder log() {
         return new LogFolder(group, path);
@@ -64,8 +86,7 @@ record ReplicaFolder(GroupId group, Path path) {
 
     /** Leaves a damaged replica, which must be closed, only its term, its vote and where its log ended. */
     void discard(LogPosition end) throws IOException {
-        Path kept = path.resolve("damaged");
-        FileTree.delete(kept);
+        Path kept = FileTree.unusedName(path, DAMAGED);
         FileTree.link(state(), kept.resolve("state"));
         FileTree.link(log().home(), kept.resolve("log"));
         // After a crash, this says to empty it again.

@@ -81,13 +81,9 @@ public final class Replicas implements AutoCloseable {
     /** Opens what is on the disk, and returns how far each group had got here, removed ones included. */
     synchronized List<Progress> openSaved() throws IOException {
         var found = new ArrayList<Progress>();
-        try (var folders = Files.list(root)) {
-            for (Path path : folders.toList()) {
-                ReplicaFolder folder =
-                        folder(GroupId.of(Integer.parseInt(path.getFileName().toString())));
-                folder.settle();
-                found.add(folder.isRemoved() ? folder.past().orElseThrow() : extent(open(folder)));
-            }
+        for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
+            folder.settle();
+            found.add(folder.isRemoved() ? folder.past().orElseThrow() : extent(open(folder)));
         }
         return found;
     }
