@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         header = "Run load and faults against a new cluster, and check every promise.",
         description = "Exits with 1 if a promise was broken. Cuts, power loss, disk faults and memory caps need root."
                 + " See docs/promises.md.",
-        subcommands = {GrowCommand.class, RecordCommand.class, CheckCommand.class},
+        subcommands = {OutageCommand.class, GrowCommand.class, RecordCommand.class, CheckCommand.class},
         footer = {
             "",
             "Examples:",

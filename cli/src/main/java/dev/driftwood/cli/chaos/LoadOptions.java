@@ -25,8 +25,10 @@ final class LoadOptions {
     @Option(
             names = "--traffic",
             paramLabel = "KIND",
-            description = "mixed, which is the default, throngs, hot_key, transfers or viral.")
-    Traffic traffic = Traffic.MIXED;
+            description =
+                    "mixed, throngs, hot_key, transfers, viral or outage. Default: mixed, but outage in an outage.")
+    @Nullable
+    Traffic traffic;
 
     @Option(names = "--rate", paramLabel = "N", description = "New clients a second. Default: ${DEFAULT-VALUE}.")
     double rate = 60;
@@ -36,11 +38,20 @@ final class LoadOptions {
     Path dir;
 
     Recording recording() {
+        return recording(Traffic.MIXED);
+    }
+
+    Recording recording(Traffic usual) {
         String name = "seed-" + seed + "-" + System.currentTimeMillis() / 1000;
         Path folder = dir != null ? dir : Checkout.root().resolve("build/chaos").resolve(name);
         say("seed " + seed + ", recording in " + folder);
         return new Recording(
-                folder, seed, Duration.ofMillis((long) (minutes * 60_000)), traffic, rate, LoadOptions::say);
+                folder,
+                seed,
+                Duration.ofMillis((long) (minutes * 60_000)),
+                traffic != null ? traffic : usual,
+                rate,
+                LoadOptions::say);
     }
 
     private static void say(String news) {

@@ -1,10 +1,13 @@
 package dev.driftwood.lab.chaos;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.check.Report;
 import dev.driftwood.lab.chaos.fault.FaultKind;
+import dev.driftwood.lab.chaos.fault.Monitor;
 import dev.driftwood.lab.chaos.fault.Nemesis;
+import dev.driftwood.lab.chaos.fault.Outages;
 import dev.driftwood.lab.chaos.fault.Stage;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Fault;
@@ -30,13 +33,16 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
 
     /** Three racks, and slow processes hurried so that they happen within a campaign. */
     public static ClusterSpec cluster(int storage, int compute) {
-        return ClusterSpec.of(storage, compute)
-                .withRacks(3)
-                .withMemory(Rights.overNetwork() ? MEMORY_CAP : null)
+        return unhurried(storage, compute)
                 .withSetting("cluster.lost_after", Stage.LOST_AFTER.toSeconds() + "s")
                 .withSetting("store.keep_replaced", "90s")
                 .withSetting("store.upload_life", "90s")
                 .withSetting("store.scrub_pause", "20s");
+    }
+
+    /** Three racks, and the default settings. */
+    public static ClusterSpec unhurried(int storage, int compute) {
+        return ClusterSpec.of(storage, compute).withRacks(3).withMemory(Rights.overNetwork() ? MEMORY_CAP : null);
     }
 
     public Report run() {
@@ -44,6 +50,17 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
                 Stage.mayHaveDisks(),
                 (stage, workload) -> new Nemesis(stage, workload::awaitAWrite, recording.progress())
                         .run(kinds, recording.seed(), recording.length()));
+    }
+
+    /** With long outages in place of the short faults. */
+    public Report run(Outages.Plan plan) {
+        if (plan.needsOwnDisks() && !Stage.mayHaveDisks()) {
+            throw new LabException("slowing or stalling a disk needs root and loop devices");
+        }
+        if (plan.failures().contains(Outages.Failure.CUT)) {
+            Rights.requireOverNetwork("cutting the network");
+        }
+        return run(Stage.mayHaveDisks(), (stage, workload) -> new Outages(plan, stage, workload).play());
     }
 
     /** With {@code plot} in place of the faults. */
@@ -78,7 +95,9 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         };
         Runnable load = () -> workload.run(recording.traffic(), recording.perSecond(), over::get);
         Runnable supervisor = () -> {
+            var monitor = new Monitor(stage);
             while (!over.get()) {
+                monitor.sample();
                 stage.supervise();
                 Deadline.after(SUPERVISION).pause(SUPERVISION);
             }

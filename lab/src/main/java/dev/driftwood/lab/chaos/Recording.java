@@ -76,7 +76,7 @@ public record Recording(
         progress.accept("deploying functions and uploading media");
         var media = new CorpusSpec(seed, MEDIA_OBJECTS, MEDIA_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA);
         var workload = new Workload(clients, Corpus.generate(media, dir.resolve("media")), seed);
-        workload.prepare();
+        workload.prepare(traffic);
         return workload;
     }
 

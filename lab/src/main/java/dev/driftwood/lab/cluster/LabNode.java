@@ -111,6 +111,20 @@ public final class LabNode {
         return process().isPresent();
     }
 
+    /** What its heap holds after a full collection, which stops it for a moment. Empty if it does not answer. */
+    public Optional<Long> liveHeapBytes() {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        try {
+            return process()
+                    .map(jvm -> Tool.of(jcmd, Long.toString(jvm.pid()), "GC.class_histogram")
+                            .run())
+                    .map(histogram -> histogram.strip().replaceFirst("(?s).*\\s", ""))
+                    .map(Long::valueOf);
+        } catch (LabException | NumberFormatException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Sets one of this node's settings for its later starts. */
     public LabNode setSetting(String name, String value) {
         settings.put(name, value);

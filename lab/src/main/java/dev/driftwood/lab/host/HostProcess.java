@@ -73,6 +73,11 @@ public record HostProcess(long pid, long startTick, String boot) {
         return TICK.multipliedBy(stat().map(Stat::cpuTicks).orElse(0L));
     }
 
+    /** The memory that is resident now, less mapped files; zero once the process has ended. */
+    public long residentBytes() {
+        return 1024 * figure("status", "RssAnon:");
+    }
+
     /** The most memory that was ever resident at once; zero once the process has ended. */
     public long peakResidentBytes() {
         return 1024 * figure("status", "VmHWM:");

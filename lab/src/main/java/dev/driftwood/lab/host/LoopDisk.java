@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /** An ext4 file system of one node's own, in a sparse file, so that it can fill up, stall and lose power. */
 public final class LoopDisk implements AutoCloseable {
@@ -43,8 +44,13 @@ public final class LoopDisk implements AutoCloseable {
         Tool.of("xfs_io", "-x", "-c", "shutdown", folder.toString()).run();
     }
 
+    /** Keeps {@link #restorePower} waiting, which would fail while a file is open. */
+    public synchronized <T> T whileMounted(Supplier<T> action) {
+        return action.get();
+    }
+
     /** Its node must be down. */
-    public void restorePower() {
+    public synchronized void restorePower() {
         Tool.of("umount", folder.toString()).run();
         mount();
     }

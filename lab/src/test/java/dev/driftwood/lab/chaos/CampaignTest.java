@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** A short campaign, light enough for two cores. {@code ./driftwood chaos} runs long ones, with every kind of fault. */
 class CampaignTest {
+    /** For ISOLATED. A test shares its host, so it tells a call that is held up by a fault only from one that is not. */
+    static final Duration ON_TIME = Duration.ofSeconds(5);
+
     private static final long SEED = 1;
     private static final Duration LENGTH = Duration.ofSeconds(90);
     private static final double CLIENTS_PER_SECOND = 12;
@@ -35,7 +38,7 @@ class CampaignTest {
                 Campaign.cluster(4, 1).withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
         var recording = new Recording(dir, SEED, LENGTH, Traffic.MIXED, CLIENTS_PER_SECOND, System.out::println);
 
-        Report report = new Campaign(recording, spec, KINDS).run();
+        Report report = new Campaign(recording, spec, KINDS).run().withOnTimeMeaning(ON_TIME);
 
         assertThat(report.verdict().passed())
                 .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))

@@ -28,7 +28,8 @@ class SplitCampaignTest {
         var recording =
                 new Recording(dir, SEED, Duration.ofSeconds(1), Traffic.MIXED, CLIENTS_PER_SECOND, progress::add);
 
-        Report report = new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run();
+        Report report =
+                new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run().withOnTimeMeaning(CampaignTest.ON_TIME);
 
         assertThat(report.verdict().passed())
                 .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))

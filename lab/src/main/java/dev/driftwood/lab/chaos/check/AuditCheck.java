@@ -20,14 +20,14 @@ import java.util.TreeSet;
 /** Whether the look at everything, after the faults, was complete and found the cluster whole. */
 final class AuditCheck {
     private final Span audit;
-    private final Majority majority;
+    private final Topology topology;
     private final Map<String, Call> lastReads = new HashMap<>();
     private final Map<String, Call> lastHolders = new HashMap<>();
     private final Map<String, Set<String>> servers = new HashMap<>();
 
-    AuditCheck(Span audit, List<Call> calls, Majority majority) {
+    AuditCheck(Span audit, List<Call> calls, Topology topology) {
         this.audit = audit;
-        this.majority = majority;
+        this.topology = topology;
         for (Call call : calls) {
             if (covers(call) && call.request() instanceof Request.Get) {
                 lastReads.put(call.request().subject(), call);
@@ -67,8 +67,8 @@ final class AuditCheck {
             Set<String> served = servers.getOrDefault(key, Set.of());
             Reply holders = lastHolders.containsKey(key) ? lastHolders.get(key).reply() : null;
             if (!(holders instanceof Reply.Holders(var nodes)
-                    && nodes.size() == Majority.REPLICAS
-                    && majority.racksOf(nodes.stream()) == Majority.REPLICAS
+                    && nodes.size() == Topology.REPLICAS
+                    && topology.racksOf(nodes.stream()) == Topology.REPLICAS
                     && served.containsAll(nodes))) {
                 violations.add(new Violation(
                         Promise.REPLICATED,

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  * @param objectRequests those that got a definite answer, of all that reached a node
  * @param offered valid invocations that succeeded, of all that were sent
  * @param accepted the same, of those that were accepted
- * @param withMajority the same, of those during whose whole life a majority was reachable
+ * @param withMajority the same, of those during whose whole life their shards had a majority
+ * @param gaveUpAfterWriting invocations that the platform failed for lack of time after they had written
  * @param longestToOutcome from an invocation's first send until the client that followed it had the outcome, through outages, refusals and its own timeouts
  * @param longestWithMajority that an accepted invocation was seen without an outcome while a majority was reachable
  */
@@ -27,6 +28,7 @@ public record Figures(
         Share offered,
         Share accepted,
         Share withMajority,
+        long gaveUpAfterWriting,
         Duration longestToOutcome,
         Duration longestWithMajority) {
 
@@ -48,22 +50,18 @@ public record Figures(
         }
     }
 
-    static Figures of(List<Call> load, int faults, List<Invocation> invocations, Majority majority) {
+    static Figures of(List<Call> load, int faults, List<Invocation> invocations, Conditions conditions) {
         List<Call> objectRequests = load.stream()
                 .filter(call -> !(call.request() instanceof Request.Invoke || call.request() instanceof Request.Find))
                 .filter(call -> !(call.reply() instanceof Reply.NeverSent))
                 .toList();
-        List<Invocation> offered = invocations.stream()
-                .filter(invocation -> invocation
-                        .sends()
-                        .noneMatch(send ->
-                                ((Request.Invoke) send.request()).script().meantToFail()))
-                .toList();
+        List<Invocation> offered =
+                invocations.stream().filter(Invocation::isValid).toList();
         List<Invocation> accepted = offered.stream()
                 .filter(invocation -> invocation.acceptance().isPresent())
                 .toList();
         List<Invocation> withMajority = accepted.stream()
-                .filter(invocation -> majority.heldThroughout(invocation.life()))
+                .filter(invocation -> conditions.allowedSuccess(invocation.life(), invocation.keys()))
                 .toList();
         List<Invocation> followed =
                 invocations.stream().filter(Figures::wasFollowed).toList();
@@ -74,12 +72,13 @@ public record Figures(
                 Share.of(offered, Figures::succeeded),
                 Share.of(accepted, Figures::succeeded),
                 Share.of(withMajority, Figures::succeeded),
+                invocations.stream().filter(CompletionCheck::gaveUpAfterWriting).count(),
                 followed.stream()
                         .map(invocation -> invocation.life().length())
                         .max(Comparator.naturalOrder())
                         .orElse(Duration.ZERO),
                 invocations.stream()
-                        .map(invocation -> OutcomeCheck.waited(invocation, majority))
+                        .map(invocation -> OutcomeCheck.waited(invocation, conditions))
                         .max(Comparator.naturalOrder())
                         .orElse(Duration.ZERO));
     }

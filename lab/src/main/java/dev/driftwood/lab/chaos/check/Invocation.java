@@ -2,17 +2,20 @@ package dev.driftwood.lab.chaos.check;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request.Find;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
+import dev.driftwood.lab.chaos.history.Script.Action;
 import dev.driftwood.lab.chaos.history.Span;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -34,6 +37,21 @@ record Invocation(String id, List<Call> calls) {
 
     Stream<Call> sends() {
         return calls.stream().filter(call -> call.request() instanceof Invoke);
+    }
+
+    /** No send of it has a script that is meant to fail. */
+    boolean isValid() {
+        return sends().noneMatch(send -> ((Invoke) send.request()).script().meantToFail());
+    }
+
+    /** Its id, which picks its home, and every object that it may read or write. */
+    Set<String> keys() {
+        return idAndKeysOf(_ -> true);
+    }
+
+    /** Its id and every object that it may write. Once their shards have a majority, an outcome is due. */
+    Set<String> keysOfOutcome() {
+        return idAndKeysOf(Action::writes);
     }
 
     /** The sends that may have been accepted. */
@@ -103,6 +121,13 @@ record Invocation(String id, List<Call> calls) {
                 id,
                 new Span(calls.getFirst().span().start(), calls.getLast().span().end()),
                 what);
+    }
+
+    private Set<String> idAndKeysOf(Predicate<Action> actions) {
+        Stream<String> objects = sends().flatMap(send -> ((Invoke) send.request()).script().steps().stream())
+                .filter(step -> actions.test(step.action()))
+                .flatMap(step -> step.keys().stream());
+        return Stream.concat(Stream.of(id), objects).collect(toSet());
     }
 
     private Optional<Call> firstToSay(Predicate<Standing> claim) {

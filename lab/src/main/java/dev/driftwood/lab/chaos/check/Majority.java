@@ -1,97 +1,107 @@
 package dev.driftwood.lab.chaos.check;
 
-import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
-import dev.driftwood.lab.LabException;
-import dev.driftwood.lab.chaos.history.Event.Node;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.lab.chaos.history.Event.Placement;
 import dev.driftwood.lab.chaos.history.Fault;
-import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Span;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * When every shard surely had a majority that could reach one another: while the impaired storage nodes were all in one
- * rack, since a shard has at most one replica there. With fewer racks than replicas, each node counts as a rack.
+ * When each shard had a majority of replicas that no fault impaired.
+ *
+ * <p>A shard's majority is in doubt while two of the nodes that hold it, or that it is moving to, are impaired. It is
+ * never in doubt while the impaired storage nodes are all in one rack, because replicas are promised to be in separate
+ * racks. If the history does not say where the replicas were, any two impaired racks put every shard in doubt.
+ *
+ * <p>Shards are named by the keys in them, which are objects' names or invocations' ids, so a split changes nothing.
  */
 final class Majority {
-    static final int REPLICAS = 3;
+    /** The recorder sees a new placement up to this much later than the cluster adopts it. */
+    private static final long PLACEMENT_LAG_MICROS = 2_000_000;
 
-    private final Map<String, Node> nodes;
-    private final List<Fault> faults;
-    private final boolean spansRacks;
-    private final List<Span> doubtful = new ArrayList<>();
+    /** In order of time. They touch but do not overlap. */
+    private final List<Outage> outages = new ArrayList<>();
 
-    Majority(History history) {
-        this.nodes = history.all(Node.class).stream().collect(toMap(Node::name, node -> node, (_, later) -> later));
-        this.faults = history.faults();
-        this.spansRacks =
-                storage(nodes.keySet().stream()).map(Node::rack).distinct().count() >= REPLICAS;
-        List<Fault> outages =
-                faults.stream().filter(fault -> !fault.onlySlows()).toList();
-        for (Fault one : outages) {
-            for (Fault other : outages) {
-                Stream<String> impaired = Stream.concat(one.nodes().stream(), other.nodes().stream());
-                if (one.span().overlaps(other.span()) && racksOf(impaired) > 1) {
-                    doubtful.add(new Span(
-                            Math.max(one.span().start(), other.span().start()),
-                            Math.min(one.span().end(), other.span().end())));
-                }
+    /** A span in which the same shards are in doubt, given by the hashes that they cover. */
+    private record Outage(Span span, LongPredicate inDoubt) {}
+
+    /** @param placements in order of time */
+    Majority(Topology topology, List<Placement> placements, List<Fault> faults) {
+        var changes = new TreeSet<Long>();
+        faults.forEach(fault ->
+                changes.addAll(List.of(fault.span().start(), fault.span().end())));
+        placements.forEach(
+                placement -> changes.addAll(List.of(placement.time() - PLACEMENT_LAG_MICROS, placement.time())));
+        for (long start : changes) {
+            Long end = changes.higher(start);
+            Set<String> impaired = faults.stream()
+                    .filter(fault -> fault.span().start() <= start
+                            && start < fault.span().end())
+                    .flatMap(fault -> fault.nodes().stream())
+                    .collect(toSet());
+            if (end != null && topology.racksOf(impaired.stream()) > 1) {
+                List<Placement> possible = possibleAt(start, placements);
+                LongPredicate inDoubt = hash -> possible.isEmpty()
+                        || possible.stream().anyMatch(placement -> lacksMajority(placement, hash, impaired));
+                outages.add(new Outage(new Span(start, end), inDoubt));
             }
         }
-        doubtful.sort(Comparator.comparingLong(Span::start));
     }
 
-    /** How many racks hold these nodes' replicas. */
-    long racksOf(Stream<String> names) {
-        return storage(names)
-                .map(node -> spansRacks ? node.rack() : node.name())
-                .distinct()
-                .count();
+    boolean heldThroughout(Span span, Collection<String> keys) {
+        return outagesOf(span, keys).findAny().isEmpty();
     }
 
-    /** And no node was starved: work that needs such a node must end in time, but it may fail. */
-    boolean heldThroughout(Span span) {
-        return doubtful.stream().noneMatch(span::overlaps)
-                && faults.stream().filter(Fault::onlySlows).map(Fault::span).noneMatch(span::overlaps);
-    }
-
-    /** The longest unbroken stretch with a majority. */
-    Duration longestWithin(Span span) {
+    /** The longest unbroken stretch in which the shards of all these keys had a majority. */
+    Duration longestWithin(Span span, Collection<String> keys) {
         long longest = 0;
         long from = span.start();
-        for (Span gap : doubtful) {
-            if (gap.overlaps(span)) {
-                longest = Math.max(longest, gap.start() - from);
-                from = Math.max(from, gap.end());
-            }
+        for (Span gap : outagesOf(span, keys).toList()) {
+            longest = Math.max(longest, gap.start() - from);
+            from = Math.max(from, gap.end());
         }
         return new Span(0, Math.max(longest, span.end() - from)).length();
     }
 
-    /** The faults that impaired a node at any time in a span. */
-    Stream<Fault> faultsOn(String node, Span span) {
-        return faults.stream()
-                .filter(fault -> fault.nodes().contains(node) && fault.span().overlaps(span));
+    /** Whether there was a moment at which {@code key}'s shard had a majority while one of the others had none. */
+    boolean outlasted(Span span, String key, Collection<String> others) {
+        Set<Span> own = outagesOf(span, List.of(key)).collect(toSet());
+        return outagesOf(span, others).anyMatch(Predicate.not(own::contains));
     }
 
-    boolean wasFit(String node, Span span) {
-        return faultsOn(node, span).findAny().isEmpty();
+    private Stream<Span> outagesOf(Span span, Collection<String> keys) {
+        return outages.stream()
+                .filter(outage -> outage.span().overlaps(span))
+                .filter(outage ->
+                        keys.stream().mapToLong(key -> KeyHash.of(key).value()).anyMatch(outage.inDoubt()))
+                .map(Outage::span);
     }
 
-    private Stream<Node> storage(Stream<String> names) {
-        return names.map(this::node).filter(node -> node.role().equals("storage"));
-    }
-
-    private Node node(String name) {
-        Node node = nodes.get(name);
-        if (node == null) {
-            throw new LabException("the history knows no node named " + name + "; it knows " + nodes.keySet());
+    /** The last placement that had been seen by then, and those that were seen just after. */
+    private static List<Placement> possibleAt(long time, List<Placement> placements) {
+        var possible = new ArrayList<Placement>();
+        for (Placement placement : placements) {
+            if (placement.time() <= time) {
+                possible.clear();
+            }
+            if (placement.time() <= time + PLACEMENT_LAG_MICROS) {
+                possible.add(placement);
+            }
         }
-        return node;
+        return possible;
+    }
+
+    private static boolean lacksMajority(Placement placement, long hash, Set<String> impaired) {
+        return placement.nodesOf(hash).stream().filter(impaired::contains).count() > 1;
     }
 }

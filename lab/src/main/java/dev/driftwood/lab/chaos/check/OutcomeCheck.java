@@ -29,16 +29,16 @@ final class OutcomeCheck {
             Set.of("timed_out", "too_many_attempts", "version_gone", "disk_full");
 
     private final Invocation invocation;
-    private final Majority majority;
+    private final Conditions conditions;
     private final List<Violation> violations = new ArrayList<>();
 
-    private OutcomeCheck(Invocation invocation, Majority majority) {
+    private OutcomeCheck(Invocation invocation, Conditions conditions) {
         this.invocation = invocation;
-        this.majority = majority;
+        this.conditions = conditions;
     }
 
-    static List<Violation> of(Invocation invocation, Majority majority) {
-        var check = new OutcomeCheck(invocation, majority);
+    static List<Violation> of(Invocation invocation, Conditions conditions) {
+        var check = new OutcomeCheck(invocation, conditions);
         invocation.acceptance().ifPresent(check::checkAcceptance);
         invocation.ending().ifPresent(check::checkEnding);
         check.checkConflicts();
@@ -49,7 +49,7 @@ final class OutcomeCheck {
      * For how long, with a majority reachable, an accepted invocation is known to have gone without an outcome that a
      * fit node could tell.
      */
-    static Duration waited(Invocation invocation, Majority majority) {
+    static Duration waited(Invocation invocation, Conditions conditions) {
         Optional<Call> acceptance = invocation.acceptance();
         if (acceptance.isEmpty()) {
             return Duration.ZERO;
@@ -63,17 +63,19 @@ final class OutcomeCheck {
                 break;
             }
             boolean waiting = call.request() instanceof Invoke send && !send.async();
-            if (waiting && says(call, Standing::accepted) && majority.wasFit(call.node(), span)) {
+            if (waiting && says(call, Standing::accepted) && conditions.wasFit(call.node(), span)) {
                 accepted = Math.min(accepted, span.start() + ACCEPTING_MICROS);
                 unanswered = Math.max(unanswered, Math.min(span.end(), ended));
             } else if (says(call, standing -> standing.state().equals("pending"))
                     || (call.request() instanceof Find
                             && !says(call, Standing::ended)
-                            && majority.wasFit(call.node(), span))) {
+                            && conditions.wasFit(call.node(), span))) {
                 unanswered = Math.max(unanswered, span.start());
             }
         }
-        return majority.longestWithin(new Span(accepted, Math.max(accepted, unanswered)));
+        return conditions
+                .reachable()
+                .longestWithin(new Span(accepted, Math.max(accepted, unanswered)), invocation.keysOfOutcome());
     }
 
     private void checkAcceptance(Call acceptance) {
@@ -85,7 +87,7 @@ final class OutcomeCheck {
         }
         after(acceptance, standing -> standing.status() == 404)
                 .ifPresent(call -> broke(Promise.ONE_OUTCOME, call.node() + " denied it after it was accepted"));
-        Duration waited = waited(invocation, majority);
+        Duration waited = waited(invocation, conditions);
         if (invocation.ending().isEmpty()) {
             broke(Promise.ANSWER, "it was accepted and never ended");
         } else if (waited.compareTo(TIME_TO_OUTCOME) > 0) {
@@ -104,7 +106,7 @@ final class OutcomeCheck {
                 .ifPresent(call -> broke(Promise.ONE_OUTCOME, call.node() + " called it pending after it had ended"));
         boolean valid = invocation.candidates().stream()
                 .noneMatch(request -> request.script().meantToFail());
-        String code = outcome.error().split(":", 2)[0];
+        String code = outcome.errorCode();
         boolean blamed = (!outcome.succeeded() && !PLATFORMS_FAILURES.contains(code))
                 || invocation.sends().anyMatch(send -> says(send, standing -> standing.status() == 422));
         if (code.equals(DIVERGED)) {

@@ -9,9 +9,11 @@ public enum Promise {
     ONE_OUTCOME("an invocation has one outcome, the same from every node"),
     RIGHT_RESULT("a function's result and writes are what its code and its reads imply"),
     ANSWER("an accepted invocation ends within 30 s of a majority being reachable"),
+    FINISHED("an invocation that has written is finished, and not failed, once its shards are back"),
+    ISOLATED("from 10 s into a fault, calls whose shards all have a majority are 99% on time"),
     EXPLICIT("a running node answers in time, and its status says what may be concluded"),
     REPLICATED("replication returns to three, on separate racks"),
-    BOUNDED("no node passes its memory cap, dies by itself or fails to come back"),
+    BOUNDED("no node passes its memory cap, grows in an outage, dies by itself or fails to come back"),
     PROGRESS("work succeeds while a majority is reachable");
 
     private final String wording;

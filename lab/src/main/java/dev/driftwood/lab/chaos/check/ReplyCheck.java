@@ -29,16 +29,17 @@ final class ReplyCheck {
 
     private ReplyCheck() {}
 
-    static Optional<Violation> of(Call call, Majority majority) {
+    static Optional<Violation> of(Call call, Conditions conditions) {
         if (call.reply() instanceof Reply.Found found && found.flaw() != null) {
             return broken(Promise.RIGHT_RESULT, call, "served a wrong output: " + found.flaw());
         }
         if (!isDocumented(call)) {
             return broken(Promise.EXPLICIT, call, "gave a reply that no document allows: " + call.reply());
         }
-        if (isTimed(call.request())
+        if (isSmallObjectRequest(call)
                 && call.span().length().compareTo(TIME_TO_REPLY) > 0
-                && majority.faultsOn(call.node(), call.span())
+                && conditions
+                        .faultsOn(call.node(), call.span())
                         .allMatch(fault -> fault.kind().startsWith("cut"))) {
             return broken(Promise.EXPLICIT, call, "took " + call.span().length().toSeconds() + " s: " + call.reply());
         }
@@ -59,7 +60,9 @@ final class ReplyCheck {
         };
     }
 
-    private static boolean isTimed(Request request) {
+    /** Only for these is the time to a reply promised. */
+    static boolean isSmallObjectRequest(Call call) {
+        Request request = call.request();
         return (request instanceof Request.Put put && put.content().size() <= LARGEST_TIMED_BODY)
                 || request instanceof Request.Get
                 || request instanceof Request.Delete;

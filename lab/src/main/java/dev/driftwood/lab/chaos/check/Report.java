@@ -4,13 +4,18 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import dev.driftwood.lab.chaos.check.IsolationCheck.Bystanders;
+import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
+import dev.driftwood.lab.chaos.history.Reply;
+import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.host.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A verdict in words. */
 public record Report(History history, Verdict verdict) {
@@ -26,6 +31,11 @@ public record Report(History history, Verdict verdict) {
         return report;
     }
 
+    /** The same history, judged with another limit on time. A test shares its host, and must not measure speed. */
+    public Report withOnTimeMeaning(Duration limit) {
+        return new Report(history, Verdict.on(history, limit));
+    }
+
     public String summary() {
         Figures figures = verdict.figures();
         String kinds =
@@ -39,6 +49,7 @@ public record Report(History history, Verdict verdict) {
                 Valid invocations succeeded  %s
                   of those accepted          %s
                   and with a majority        %s
+                Failed after writing         %,d
                 Longest time to an outcome   %s from the first send
                   once accepted              %s with a majority
 
@@ -50,8 +61,10 @@ public record Report(History history, Verdict verdict) {
                         figures.offered(),
                         figures.accepted(),
                         figures.withMajority(),
+                        figures.gaveUpAfterWriting(),
                         seconds(figures.longestToOutcome()),
                         seconds(figures.longestWithMajority())));
+        text.append(isolation()).append('\n');
         for (Promise promise : Promise.values()) {
             List<Violation> broken = broken(promise);
             String finding = broken.isEmpty() ? "kept" : "BROKEN x" + broken.size();
@@ -59,6 +72,33 @@ public record Report(History history, Verdict verdict) {
             broken.stream()
                     .limit(QUOTED_FOR_EACH_PROMISE)
                     .forEach(violation -> text.append("    %s: %s%n".formatted(violation.subject(), violation.what())));
+        }
+        return text.toString();
+    }
+
+    private String isolation() {
+        var text = new StringBuilder("Calls to shards with a majority\n");
+        for (Bystanders calls : verdict.bystanders()) {
+            text.append("  during %s: %s on time, %s succeeded%n"
+                    .formatted(calls.during(), calls.onTime(), calls.succeeded()));
+        }
+        for (MemoryCheck memory : MemoryCheck.among(history)) {
+            text.append("Memory of %s during %s: %s%n"
+                    .formatted(memory.node(), memory.fault().name(), memory.course()));
+        }
+        Predicate<Call> duringAFault =
+                call -> history.faults().stream().anyMatch(fault -> fault.span().overlaps(call.span()));
+        List<Call> calls = history.all(Call.class).stream()
+                .filter(call -> call.request() instanceof Request.Trespass
+                        || (call.request() instanceof Request.Deploy && call.reply() instanceof Reply.Saved))
+                .filter(duringAFault)
+                .toList();
+        long deployed = calls.stream()
+                .filter(call -> call.request() instanceof Request.Deploy)
+                .count();
+        if (!calls.isEmpty()) {
+            text.append("During faults, %d deployments returned, and revoked keys were tried %d times%n"
+                    .formatted(deployed, calls.size() - deployed));
         }
         return text.toString();
     }

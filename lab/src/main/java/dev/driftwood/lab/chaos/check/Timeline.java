@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Event.Incident;
-import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -73,16 +72,12 @@ final class Timeline {
         Stream<Line> faults = history.faults().stream()
                 .filter(fault -> fault.span().overlaps(span))
                 .flatMap(fault -> Stream.of(
-                        new Line(fault.span().start(), ">>> " + name(fault)),
-                        new Line(fault.span().end(), "<<< " + name(fault) + " is over")));
+                        new Line(fault.span().start(), ">>> " + fault.name()),
+                        new Line(fault.span().end(), "<<< " + fault.name() + " is over")));
         Stream<Line> incidents = history.all(Incident.class).stream()
                 .filter(incident -> span.overlaps(new Span(incident.time(), incident.time())))
                 .map(incident -> new Line(incident.time(), "!!! " + incident.node() + " " + incident.what()));
         return Stream.concat(faults, incidents);
-    }
-
-    private static String name(Fault fault) {
-        return fault.kind() + " " + fault.nodes();
     }
 
     private static boolean touches(Call call, String subject) {
@@ -121,7 +116,7 @@ final class Timeline {
                         .formatted(call.node(), request, "", clock(call.span().end()), reply));
     }
 
-    private static String gist(Call call) {
+    static String gist(Call call) {
         return switch (call.reply()) {
             case Reply.Standing standing -> standing.accepted() ? standing.state() : "" + standing.status();
             case Reply.Problem problem -> "" + problem.status();

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.chaos.check.IsolationCheck.Bystanders;
 import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** What the checks make of a history. The violations are in order of gravity, then of time. */
-public record Verdict(List<Violation> violations, Figures figures) {
+public record Verdict(List<Violation> violations, Figures figures, List<Bystanders> bystanders) {
     /** Of valid accepted invocations, while a majority is reachable. Failing everything is no way to pass. */
     private static final double LEAST_SUCCESS_WITH_MAJORITY = 0.999;
 
@@ -27,20 +29,26 @@ public record Verdict(List<Violation> violations, Figures figures) {
     private static final double LEAST_SUCCESS = 0.5;
 
     public static Verdict on(History history) {
+        return on(history, IsolationCheck.ON_TIME);
+    }
+
+    /** @param onTime how soon a call that a fault should not touch must be answered */
+    static Verdict on(History history, Duration onTime) {
         Span audited = history.all(Event.Audited.class).stream()
                 .map(Event.Audited::span)
                 .findFirst()
                 .orElseThrow(() -> new LabException("the history has no audit: its recording did not finish"));
         List<Call> calls = history.calls();
         List<Invocation> invocations = Invocation.among(calls);
-        var majority = new Majority(history);
-        var audit = new AuditCheck(audited, calls, majority);
+        var conditions = Conditions.of(history);
+        var audit = new AuditCheck(audited, calls, conditions.topology());
         var deployments = new DeploymentCheck(calls);
         var violations = new ArrayList<Violation>();
         var accesses = new ArrayList<Access>();
 
         for (Invocation invocation : invocations) {
-            violations.addAll(OutcomeCheck.of(invocation, majority));
+            violations.addAll(OutcomeCheck.of(invocation, conditions));
+            CompletionCheck.of(invocation, conditions).ifPresent(violations::add);
             violations.addAll(audit.of(invocation));
             deployments.of(invocation).ifPresent(violations::add);
             Replay.of(invocation).ifPresent(replay -> {
@@ -50,7 +58,7 @@ public record Verdict(List<Violation> violations, Figures figures) {
         }
         NavigableSet<String> keys = writtenKeys(calls, accesses);
         for (Call call : calls) {
-            ReplyCheck.of(call, majority).ifPresent(violations::add);
+            ReplyCheck.of(call, conditions).ifPresent(violations::add);
             ClientAccesses.of(call, keys, audit.covers(call) ? Promise.SAVED : Promise.LINEARIZABLE)
                     .forEach(accesses::add);
         }
@@ -66,11 +74,14 @@ public record Verdict(List<Violation> violations, Figures figures) {
         }
 
         List<Call> load = calls.stream().filter(call -> !audit.covers(call)).toList();
-        Figures figures = Figures.of(load, history.faults().size(), invocations, majority);
+        Figures figures = Figures.of(load, history.faults().size(), invocations, conditions);
         violations.addAll(checkProgress(figures, audited));
+        var isolation = new IsolationCheck(load, invocations, conditions, history.all(Event.Saturation.class), onTime);
+        violations.addAll(isolation.violations());
+        MemoryCheck.among(history).forEach(check -> check.violation().ifPresent(violations::add));
         violations.sort(Comparator.comparing(Violation::promise)
                 .thenComparingLong(violation -> violation.span().end()));
-        return new Verdict(List.copyOf(violations), figures);
+        return new Verdict(List.copyOf(violations), figures, isolation.figures());
     }
 
     public boolean passed() {

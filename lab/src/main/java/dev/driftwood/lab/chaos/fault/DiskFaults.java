@@ -11,7 +11,7 @@ final class DiskFaults {
     /** Less than a node's reserve, so that it must refuse writes and keep running. */
     private static final ByteSize NEARLY_FULL = ByteSize.parse("256m");
 
-    private static final ByteSize SLOW = ByteSize.parse("256k");
+    static final ByteSize SLOW = ByteSize.parse("256k");
 
     private DiskFaults() {}
 

@@ -1,6 +1,5 @@
 package dev.driftwood.lab.chaos.fault;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.Cut.Direction;
 import dev.driftwood.lab.cluster.LabNode;
@@ -46,14 +45,7 @@ final class NetworkFaults {
     }
 
     static void cutMapMajority(Scene scene) {
-        List<String> group = scene.stage().status().stream()
-                .flatMap(status -> status.path("map_group").valueStream())
-                .map(JsonNode::asText)
-                .toList();
-        List<LabNode> majority = scene.storage()
-                .filter(node -> group.contains(node.name()))
-                .limit((group.size() + 1) / 2)
-                .toList();
+        List<LabNode> majority = scene.mapMajority();
         cut(
                 scene,
                 majority,

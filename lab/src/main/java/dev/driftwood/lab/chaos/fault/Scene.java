@@ -1,5 +1,6 @@
 package dev.driftwood.lab.chaos.fault;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
@@ -43,6 +44,18 @@ record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> t
                 .flatMap(name ->
                         stage.nodes().stream().filter(node -> node.name().equals(name)));
         return Stream.concat(holders, storage()).distinct().limit(3).toList();
+    }
+
+    /** Enough members of the map's group that the rest have no majority. */
+    List<LabNode> mapMajority() {
+        List<String> group = stage.status().stream()
+                .flatMap(status -> status.path("map_group").valueStream())
+                .map(JsonNode::asText)
+                .toList();
+        return storage()
+                .filter(node -> group.contains(node.name()))
+                .limit((group.size() + 1) / 2)
+                .toList();
     }
 
     /** The first of these nodes that no other fault of this round has. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Stage implements AutoCloseable {
     private final boolean hasDisks;
     private final Map<LabNode, LoopDisk> disks = new ConcurrentHashMap<>();
     private final List<LabNode> inService = new CopyOnWriteArrayList<>();
+    private final List<LabNode> impaired = new CopyOnWriteArrayList<>();
     private final Set<LabNode> mustRun = ConcurrentHashMap.newKeySet();
 
     /** The cluster did not recover, so further faults would destroy more than the promises allow. */
@@ -145,12 +147,11 @@ public final class Stage implements AutoCloseable {
             disks.put(node, new LoopDisk(node.dataDir()));
         }
         inService.add(node);
-        clients.add(
-                new Event.Node(node.name(), node.role().name().toLowerCase(Locale.ROOT), node.rack()), node.client());
+        showToClients(node);
     }
 
     void retire(LabNode node) {
-        clients.remove(node.name());
+        hideFromClients(node);
         inService.remove(node);
         excuse(node);
         node.stop();
@@ -173,19 +174,66 @@ public final class Stage implements AutoCloseable {
 
     /** Makes a fault and undoes it, and logs it as lasting until its victims are ready again. */
     void impair(String kind, List<LabNode> victims, Runnable fault) {
-        progress.accept(kind + " " + victims);
-        long start = Span.now();
-        try {
+        during(kind, victims, () -> {
+            Deadline mayBeLost = Deadline.after(LOST_AFTER);
             fault.run();
-            boolean mayBeLost = new Span(start, Span.now()).length().compareTo(LOST_AFTER) > 0;
+            boolean mustSettle = mayBeLost.hasPassed();
             victims.forEach(this::awaitReady);
-            if (mayBeLost) {
+            if (mustSettle) {
                 awaitSettled();
             }
+            return true;
+        });
+    }
+
+    /** Logs a fault as lasting for just as long as this action. */
+    <T> T during(String kind, List<LabNode> victims, Supplier<T> action) {
+        progress.accept(kind + " " + victims);
+        long start = Span.now();
+        impaired.addAll(victims);
+        try {
+            return action.get();
         } finally {
+            victims.forEach(impaired::remove);
             List<String> names = victims.stream().map(LabNode::name).toList();
             faults.add(Fault.during(new Span(start, Span.now()), kind, names));
         }
+    }
+
+    List<LabNode> unimpaired() {
+        return inService.stream().filter(node -> !impaired.contains(node)).toList();
+    }
+
+    /** A disk cannot be unmounted while a file on it is open. */
+    <T> T whileMounted(LabNode node, Supplier<T> reading) {
+        return hasDisks ? diskOf(node).whileMounted(reading) : reading.get();
+    }
+
+    void hideFromClients(LabNode node) {
+        clients.remove(node.name());
+    }
+
+    void showToClients(LabNode node) {
+        clients.remove(node.name());
+        clients.add(
+                new Event.Node(node.name(), node.role().name().toLowerCase(Locale.ROOT), node.rack()), node.client());
+    }
+
+    /** False if any of these nodes has been declared lost. Only the other nodes can know. */
+    boolean hasAsMembers(List<LabNode> nodes) {
+        List<String> members = unimpaired().stream()
+                .map(node -> ask(node, Stage::statusAt))
+                .filter(Objects::nonNull)
+                .limit(1)
+                .flatMap(status -> status.path("nodes").valueStream())
+                .filter(member -> !member.path("state").asText().equals("lost"))
+                .map(member -> member.path("name").asText())
+                .toList();
+        return nodes.stream().map(LabNode::name).allMatch(members::contains);
+    }
+
+    void record(Event event) {
+        history.add(event);
     }
 
     void note(String news) {

@@ -2,6 +2,7 @@ package dev.driftwood.lab.chaos.history;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /** One line of {@code history.jsonl}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -9,6 +10,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(Event.Node.class),
     @JsonSubTypes.Type(Event.Call.class),
     @JsonSubTypes.Type(Event.Incident.class),
+    @JsonSubTypes.Type(Event.Placement.class),
+    @JsonSubTypes.Type(Event.Saturation.class),
+    @JsonSubTypes.Type(Event.Memory.class),
     @JsonSubTypes.Type(Event.Audited.class)
 })
 public sealed interface Event {
@@ -20,6 +24,30 @@ public sealed interface Event {
 
     /** Something that a node did by itself and must not, such as dying. */
     record Incident(long time, String node, String what) implements Event {}
+
+    /**
+     * Where the replicas were from this time on.
+     *
+     * @param shards in the order of their hashes, all of which they cover
+     */
+    record Placement(long time, List<Shard> shards) implements Event {
+        /** @param nodes those that hold it, and those that it is moving to */
+        public record Shard(long firstHash, List<String> nodes) {}
+
+        public List<String> nodesOf(long hash) {
+            return shards.reversed().stream()
+                    .filter(shard -> shard.firstHash() <= hash)
+                    .findFirst()
+                    .orElseThrow()
+                    .nodes();
+        }
+    }
+
+    /** The cores that these nodes may run on were all but fully used, by them or by anything else. */
+    record Saturation(Span span, List<String> nodes) implements Event {}
+
+    /** What a node held: on its heap after a full collection, and in all just before it. */
+    record Memory(long time, String node, long liveHeapBytes, long residentBytes) implements Event {}
 
     /** The faults were over, and in this span every invocation and object was asked for. */
     record Audited(Span span) implements Event {}

@@ -18,7 +18,19 @@ public record Fault(double start, double end, String kind, List<String> nodes) {
 
     /** Its nodes were slow, but ran and could be reached. */
     public boolean onlySlows() {
+        return starves() || slowsADisk();
+    }
+
+    public boolean starves() {
         return kind.startsWith("starve");
+    }
+
+    public boolean slowsADisk() {
+        return kind.startsWith("slow_disk");
+    }
+
+    public String name() {
+        return kind + " " + nodes;
     }
 
     public Span span() {

@@ -69,6 +69,11 @@ public sealed interface Reply {
             return succeeded() || state.equals("failed");
         }
 
+        /** Empty unless it failed or was refused. */
+        public String errorCode() {
+            return error.split(":", 2)[0];
+        }
+
         public boolean accepted() {
             return ended() || state.equals("pending");
         }

@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ public final class Clients {
 
     private final Consumer<Event> history;
     private final List<Target> targets = new CopyOnWriteArrayList<>();
+    private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
 
     public record Target(String name, DriftwoodClient http) {
         public Target withTimeout(Duration timeout) {
@@ -54,13 +57,18 @@ public final class Clients {
         targets.add(new Target(node.name(), http));
     }
 
-    /** For a node that has left for good. */
+    /** For a node that clients no longer ask. */
     public void remove(String name) {
         targets.removeIf(target -> target.name().equals(name));
     }
 
     public List<Target> all() {
         return List.copyOf(targets);
+    }
+
+    /** The invocations that were pending when a client last heard of them. */
+    List<String> unfinished() {
+        return List.copyOf(unfinished);
     }
 
     /** Any node, whether it is up or not. It takes one draw however many there are, so that seeds repeat. */
@@ -206,6 +214,11 @@ public final class Clients {
 
     private Reply record(Span span, Target node, Request request, Reply reply) {
         history.accept(new Event.Call(span, node.name(), request, reply));
+        if (reply instanceof Reply.Standing standing && standing.ended()) {
+            unfinished.remove(request.subject());
+        } else if (reply instanceof Reply.Standing standing && standing.accepted()) {
+            unfinished.add(request.subject());
+        }
         return reply;
     }
 

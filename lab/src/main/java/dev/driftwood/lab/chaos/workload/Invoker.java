@@ -16,14 +16,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 
 /** The manners in which one client sends one invocation: patiently, twice at once, asynchronously, or carelessly. */
-record Invoker(Clients clients, RandomGenerator random) {
-    /** Longer than any fault, and the 30 s after it. */
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-    private static final Duration PAUSE = Duration.ofMillis(250);
+record Invoker(Clients clients, RandomGenerator random, RetryPolicy retries) {
     private static final Duration ONLOOKERS_PAUSE = Duration.ofSeconds(1);
     private static final Duration LOOK_UP_WAIT = Duration.ofSeconds(3);
     private static final int LONGEST_IMPATIENT_WAIT_MILLIS = 1500;
+
+    Invoker(Clients clients, RandomGenerator random) {
+        this(clients, random, RetryPolicy.INSISTENT);
+    }
 
     void send(Order order) {
         switch (random.nextInt(10)) {
@@ -67,14 +67,16 @@ record Invoker(Clients clients, RandomGenerator random) {
         if (isRefusal(first) && random.nextBoolean()) {
             return;
         }
-        Deadline deadline = Deadline.after(PATIENCE);
+        Deadline deadline = Deadline.after(retries.patience());
+        Duration pause = retries.firstPause();
         boolean accepted = false;
         Reply reply = first;
         while (!(reply instanceof Standing standing && (standing.ended() || standing.status() == 409))) {
             accepted |= reply instanceof Standing pending && pending.accepted();
-            if (!deadline.pause(PAUSE)) {
+            if (!deadline.pause(pause)) {
                 return;
             }
+            pause = retries.pauseAfter(pause);
             Target node = clients.any(random).withTimeout(LOOK_UP_WAIT);
             reply = accepted ? clients.find(node, order.id()) : clients.invoke(node, order, true);
         }

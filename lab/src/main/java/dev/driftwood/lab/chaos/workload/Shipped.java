@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Orders for the shipped functions, and how to tell whether each one's output is right. */
@@ -41,7 +42,7 @@ final class Shipped {
         Value value = Value.of(id, 0, Scripts.drawLineSize(random));
         String line = new String(value.bytes(), US_ASCII).stripTrailing();
         var step = new Step(Action.APPEND, List.of(log), value.label());
-        return order(id, "append", Map.of("key", log, "line", line), step, null);
+        return order(id, "append", Map.of("key", log, "line", line), List.of(step), null);
     }
 
     Order sample(String id, Keys keys, RandomGenerator random) {
@@ -60,14 +61,14 @@ final class Shipped {
                         .filter(text -> !text.equals(crc))
                         .map(text -> text + " instead of " + crc));
         var arguments = Map.of("source", source.name(), "offset", offset, "length", length, "output", output);
-        return order(id, "sample", arguments, new Step(Action.WRITE, List.of(output), null), crc);
+        return order(id, "sample", arguments, deriving(output, List.of(source.name())), crc);
     }
 
     Order media(String id, Keys keys, RandomGenerator random) {
         Request request = mix.next(random, keys.prefix() + "output-" + id);
         String output = keys.use(request.output().substring(keys.prefix().length()));
         inspections.put(output, found -> references.check(request.job(), found));
-        return order(id, request.function(), request.arguments(), new Step(Action.WRITE, List.of(output), null), null);
+        return order(id, request.function(), request.arguments(), deriving(output, sourcesOf(request)), null);
     }
 
     /** What is wrong with an object, if it is a shipped function's output. */
@@ -75,7 +76,21 @@ final class Shipped {
         return inspections.getOrDefault(key, _ -> Optional.empty()).apply(bytes);
     }
 
-    private static Order order(String id, String function, Object arguments, Step step, @Nullable String result) {
-        return new Order(id, function, Json.compact(arguments), new Script(id, List.of(step), 0), result);
+    /** A contact sheet also reads the photos that its source lists. */
+    private List<String> sourcesOf(Request request) {
+        String source = request.job().source();
+        Stream<String> listed = corpus.objects().stream()
+                .filter(object -> object.name().equals(source) && object.kind() == MediaObject.Kind.PHOTO_LIST)
+                .flatMap(list -> Stream.of(Json.read(list.file(), String[].class)));
+        return Stream.concat(Stream.of(source), listed).toList();
+    }
+
+    private static List<Step> deriving(String output, List<String> sources) {
+        return List.of(new Step(Action.READ, sources, null), new Step(Action.WRITE, List.of(output), null));
+    }
+
+    private static Order order(
+            String id, String function, Object arguments, List<Step> steps, @Nullable String result) {
+        return new Order(id, function, Json.compact(arguments), new Script(id, steps, 0), result);
     }
 }

@@ -11,5 +11,7 @@ public enum Traffic {
     /** Most are mixed. The others move large files, whole, in parts and in ranges, or revoke a key. */
     TRANSFERS,
     /** Everybody wants the same two keys through every node, while they are overwritten. */
-    VIRAL
+    VIRAL,
+    /** Mixed, by clients that back off. Some read with a tenant's key, and a few deploy or revoke. For long faults. */
+    OUTAGE
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -27,10 +28,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uneven, open-loop load. Each arrival is one client with one errand, and a seed repeats the arrivals and the errands.
@@ -49,6 +52,7 @@ public final class Workload {
     private static final int BURST_EVERY = 8;
 
     private static final int BURST_SIZE = 4;
+    private static final int LOOK_UPS_AT_ONCE = 64;
 
     /** A node shares work from the third identical request on. */
     private static final int CROWD = 5;
@@ -67,6 +71,8 @@ public final class Workload {
 
     private volatile Keys keys = new Keys("chaos-" + tag);
     private volatile String hotKey = keys.logs().getFirst();
+    private volatile RetryPolicy retries = RetryPolicy.INSISTENT;
+    private volatile @Nullable Administration administration;
 
     public Workload(Clients clients, Corpus corpus, long seed) {
         this.clients = clients;
@@ -76,7 +82,7 @@ public final class Workload {
     }
 
     /** Deploys the functions and uploads the media. Every node must be up. */
-    public void prepare() {
+    public void prepare(Traffic traffic) {
         var modules = new TreeMap<String, Path>(Checkout.shippedFunctions());
         modules.put(Request.Invoke.PROBE, Scripts.probe());
         List<Target> nodes = clients.all();
@@ -96,6 +102,10 @@ public final class Workload {
                 throw new LabException("cannot upload " + object.name() + ": " + reply);
             }
             keys.used().add(object.name());
+        }
+        if (traffic == Traffic.OUTAGE) {
+            retries = RetryPolicy.BACKING_OFF;
+            administration = new Administration(clients, this::newId, keys.bucket());
         }
     }
 
@@ -122,6 +132,7 @@ public final class Workload {
                         case THRONGS -> new Throngs(clients, shipped, this::newId, name, current, own).run();
                         case HOT_KEY -> pileOn(name, current, own);
                         case TRANSFERS -> transfer(name, current, own);
+                        case OUTAGE -> administer(name, current, own);
                         case VIRAL -> new Craze(clients, this::newId, name, current, own).run();
                     }
                     room.release();
@@ -154,6 +165,14 @@ public final class Workload {
         return log;
     }
 
+    /** Asks once for each invocation that was last seen pending, whose client may have left. */
+    public void lookUpUnfinished() {
+        Parallel.map(
+                clients.unfinished(),
+                LOOK_UPS_AT_ONCE,
+                id -> clients.find(clients.any(ThreadLocalRandom.current()).withTimeout(AIMING), id));
+    }
+
     /** Asks for every invocation and reads every object, and returns when it did. The faults must be over. */
     public Span audit() {
         var prefixes = new ArrayList<String>();
@@ -174,7 +193,7 @@ public final class Workload {
     }
 
     private void runErrand(String name, Keys keys, RandomGenerator random) {
-        var invoker = new Invoker(clients, random);
+        var invoker = new Invoker(clients, random, retries);
         int percentile = random.nextInt(100);
         if (percentile < 32) {
             invoker.send(probe(newId(name), name, keys, random));
@@ -219,13 +238,27 @@ public final class Workload {
         }
     }
 
+    private void administer(String name, Keys keys, SplittableRandom random) {
+        Administration owner = Objects.requireNonNull(administration);
+        int permille = random.nextInt(1000);
+        if (permille < 1) {
+            owner.redeploy(name, keys, random);
+        } else if (permille < 4) {
+            owner.rotateAKey(keys, random);
+        } else if (permille < 100) {
+            owner.readAsATenant(keys, random);
+        } else {
+            runErrand(name, keys, random);
+        }
+    }
+
     /** The read follows the acknowledgement at once, through another node, by a client or by a function. */
     private void writeThenRead(String name, String key, RandomGenerator random) {
         clients.put(clients.any(random), key, drawValue(name, random), Request.ALWAYS);
         if (random.nextBoolean()) {
             clients.get(clients.any(random), key);
         } else {
-            new Invoker(clients, random).send(Order.ofProbe(newId(name), Scripts.reading(key)));
+            new Invoker(clients, random, retries).send(Order.ofProbe(newId(name), Scripts.reading(key)));
         }
     }
 
@@ -237,7 +270,7 @@ public final class Workload {
                 clients.put(clients.any(random), key, drawValue(name, random), Request.ALWAYS);
             }
             Order order = Order.ofProbe(newId(name + "-" + member), Scripts.studying(key));
-            new Invoker(clients, random).follow(order, clients.invoke(gateway, order, false));
+            new Invoker(clients, random, retries).follow(order, clients.invoke(gateway, order, false));
         }
     }
 

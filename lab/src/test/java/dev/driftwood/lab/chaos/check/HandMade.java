@@ -2,9 +2,11 @@ package dev.driftwood.lab.chaos.check;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Digest;
 import dev.driftwood.lab.chaos.history.Event;
+import dev.driftwood.lab.chaos.history.Event.Placement;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Reply;
@@ -116,6 +118,37 @@ final class HandMade {
 
     HandMade fault(int seconds, String kind, String... nodes) {
         faults.add(Fault.during(new Span(now, now + seconds * SECOND), kind, List.of(nodes)));
+        return this;
+    }
+
+    /** From now on the key has a shard to itself on these nodes, and every other key is on s0, s1 and s3. */
+    HandMade place(String key, String... nodes) {
+        long hash = KeyHash.of(key).value();
+        List<String> others = List.of("s0", "s1", "s3");
+        events.add(new Placement(
+                now,
+                List.of(
+                        new Placement.Shard(Long.MIN_VALUE, others),
+                        new Placement.Shard(hash, List.of(nodes)),
+                        new Placement.Shard(hash + 1, others))));
+        return this;
+    }
+
+    /** Reads of an object that does not exist, a second apart. */
+    HandMade reads(int count, String key, Reply reply, int seconds) {
+        for (int i = 0; i < count; i++) {
+            call(new Request.Get(key), reply, seconds);
+        }
+        return this;
+    }
+
+    HandMade saturated(int seconds, String... nodes) {
+        events.add(new Event.Saturation(new Span(now, now + seconds * SECOND), List.of(nodes)));
+        return this;
+    }
+
+    HandMade heap(String node, long mebibytes) {
+        events.add(new Event.Memory(now, node, mebibytes << 20, 1 << 30));
         return this;
     }
 

@@ -1,0 +1,65 @@
+package dev.driftwood.lab.chaos.check;
+
+import static dev.driftwood.lab.chaos.check.Invocation.says;
+
+import dev.driftwood.lab.chaos.history.Event.Call;
+import dev.driftwood.lab.chaos.history.Fault;
+import dev.driftwood.lab.chaos.history.Reply.Standing;
+import dev.driftwood.lab.chaos.history.Span;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Whether an invocation that has written was finished, and not failed, once its shards were back.
+ *
+ * <p>Its home may fail it while another of its shards is still out, since the time to an outcome can run out during
+ * such an outage. A client does not always learn when a failure was committed. So a failure is held against the cluster
+ * only if it cannot have been committed then, or if the invocation was seen to wait for the outage to end.
+ */
+final class CompletionCheck {
+    /** The other failures have causes that no waiting can cure: a full disk, or a version that has been collected. */
+    private static final Set<String> GIVING_UP = Set.of("timed_out", "too_many_attempts");
+
+    private CompletionCheck() {}
+
+    static boolean gaveUpAfterWriting(Invocation invocation) {
+        return invocation.isValid()
+                && invocation
+                        .outcome()
+                        .filter(outcome -> !outcome.writes().isEmpty() && GIVING_UP.contains(outcome.errorCode()))
+                        .isPresent();
+    }
+
+    static Optional<Violation> of(Invocation invocation, Conditions conditions) {
+        if (!gaveUpAfterWriting(invocation) || isExcused(invocation, conditions)) {
+            return Optional.empty();
+        }
+        Standing outcome = invocation.outcome().orElseThrow();
+        return Optional.of(invocation.breaks(
+                Promise.FINISHED,
+                "it made %d writes, and failed although its shards were reachable: %s"
+                        .formatted(outcome.writes().size(), outcome.error())));
+    }
+
+    private static boolean isExcused(Invocation invocation, Conditions conditions) {
+        Span life = invocation.life();
+        Set<String> keys = invocation.keys();
+        boolean slowed = conditions.faultsIn(life).anyMatch(Fault::onlySlows);
+        if (slowed && !conditions.allowedSuccess(life, keys)) {
+            return true;
+        }
+        Span mayHaveFailed =
+                wasLeftToWait(invocation) ? invocation.ending().orElseThrow().span() : life;
+        return conditions.reachable().outlasted(mayHaveFailed, invocation.id(), keys);
+    }
+
+    /** It was still pending after the time to an outcome, so its home had chosen not to fail it. */
+    private static boolean wasLeftToWait(Invocation invocation) {
+        long accepted = invocation.acceptance().orElseThrow().span().end();
+        return invocation.calls().stream()
+                .filter(call -> says(call, standing -> standing.state().equals("pending")))
+                .map(Call::span)
+                .anyMatch(
+                        span -> new Span(accepted, span.start()).length().compareTo(OutcomeCheck.TIME_TO_OUTCOME) > 0);
+    }
+}

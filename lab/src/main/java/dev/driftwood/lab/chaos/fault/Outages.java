@@ -1,0 +1,227 @@
+package dev.driftwood.lab.chaos.fault;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.chaos.history.Event;
+import dev.driftwood.lab.chaos.history.Span;
+import dev.driftwood.lab.chaos.workload.Workload;
+import dev.driftwood.lab.cluster.Cut;
+import dev.driftwood.lab.cluster.LabNode;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Faults that last for minutes, one after the other, on a cluster that restarts and repairs have aged first. A short
+ * fault is over before any timeout fires, so only a long one shows what piles up, and whom else it harms.
+ */
+public final class Outages {
+    private static final Duration RESTART_AFTER = Duration.ofSeconds(5);
+
+    /** Just over the time in which every invocation must have its outcome once its shards are back. */
+    private static final Duration AFTERMATH = Duration.ofSeconds(31);
+
+    /** A sample stops its node for a full collection, so only a long fault has them, and only a few. */
+    private static final Duration SAMPLED_FROM = Duration.ofMinutes(4);
+
+    private static final int MEMORY_SAMPLES = 4;
+
+    /** What is lost. */
+    public enum Target {
+        /** Every rack, one after the other, with its compute nodes. */
+        EACH_RACK,
+        RACK,
+        /** Two of a shard's three holders. */
+        SHARD,
+        /** A majority of the map's group. */
+        MAP,
+        SLOW_DISK,
+        STALLED_DISK
+    }
+
+    /** How nodes are lost. */
+    public enum Failure {
+        KILL,
+        /** Clients still reach them, so an answer from the wrong side is caught. */
+        CUT,
+        PAUSE
+    }
+
+    /**
+     * @param failures are taken in turn
+     * @param restarts of single storage nodes, before the first outage
+     * @param repairs whether a disk is also replaced, and a node too, before the first outage
+     * @param length of each outage
+     * @param calm the time without a fault before the first outage, to which the outages are compared
+     */
+    public record Plan(
+            List<Target> targets,
+            List<Failure> failures,
+            int restarts,
+            boolean repairs,
+            Duration calm,
+            Duration length,
+            long seed) {
+        public Plan {
+            if (targets.isEmpty() || failures.isEmpty() || restarts < 0) {
+                throw new LabException("an outage needs a target and a way to fail, and no fewer than 0 restarts");
+            }
+        }
+
+        public boolean needsOwnDisks() {
+            return targets.contains(Target.SLOW_DISK) || targets.contains(Target.STALLED_DISK);
+        }
+    }
+
+    private final Plan plan;
+    private final Stage stage;
+    private final Workload workload;
+    private final Scene scene;
+    private int outages;
+
+    public Outages(Plan plan, Stage stage, Workload workload) {
+        this.plan = plan;
+        this.stage = stage;
+        this.workload = workload;
+        this.scene = new Scene(
+                FaultKind.EMPTY_DISK, stage, new SplittableRandom(plan.seed()), new HashSet<>(), workload::awaitAWrite);
+    }
+
+    /** Returns when the last outage is over, or the cluster is stuck. */
+    public void play() {
+        try {
+            age();
+            pause(plan.calm());
+            plan.targets().forEach(this::strike);
+        } catch (Stage.Stuck e) {
+            stage.note(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void age() {
+        if (plan.repairs()) {
+            stage.awaitSettled();
+            DataFaults.emptyDisk(scene);
+            ProcessFaults.joinAndDrain(scene);
+        }
+        for (int i = 0; i < plan.restarts(); i++) {
+            stage.awaitSettled();
+            LabNode node = scene.storage().findFirst().orElseThrow();
+            stage.impair(FaultKind.KILL.label(), List.of(node), () -> {
+                stage.kill(node);
+                pause(RESTART_AFTER);
+                stage.start(node);
+            });
+        }
+        stage.awaitSettled();
+    }
+
+    private void strike(Target target) {
+        LabNode any = scene.storage().findFirst().orElseThrow();
+        var racks = stage.nodes().stream().collect(groupingBy(LabNode::rack, TreeMap::new, Collectors.toList()));
+        switch (target) {
+            case EACH_RACK -> racks.values().forEach(nodes -> lose("rack", nodes));
+            case RACK -> lose("rack", racks.getOrDefault(any.rack(), List.of()));
+            case SHARD -> lose("shard", scene.holdersOfAWrite().subList(0, 2));
+            case MAP -> lose("map", scene.mapMajority());
+            case SLOW_DISK ->
+                outage("slow_disk", List.of(any), () -> any.slowDisk(DiskFaults.SLOW), any::restoreDiskSpeed);
+            case STALLED_DISK ->
+                outage("stalled_disk", List.of(any), stage.diskOf(any)::freeze, stage.diskOf(any)::thaw);
+        }
+    }
+
+    /** Clients stop asking nodes that are dead or paused, as they would behind a load balancer. */
+    private void lose(String what, List<LabNode> victims) {
+        Failure failure = plan.failures().get(outages++ % plan.failures().size());
+        String kind = failure.name().toLowerCase(Locale.ROOT) + "_" + what;
+        if (failure != Failure.CUT) {
+            victims.forEach(stage::hideFromClients);
+        }
+        try {
+            switch (failure) {
+                case KILL ->
+                    outage(
+                            kind,
+                            victims,
+                            () -> Parallel.forEach(victims, stage::kill),
+                            () -> victims.forEach(stage::start));
+                case PAUSE ->
+                    outage(
+                            kind,
+                            victims,
+                            () -> victims.forEach(LabNode::pause),
+                            () -> victims.forEach(LabNode::resume));
+                case CUT -> outage(kind, victims, () -> cutOff(what, victims), stage.cluster::heal);
+            }
+        } finally {
+            victims.forEach(stage::showToClients);
+        }
+    }
+
+    /** A rack stays connected within itself. Other victims also lose one another, or they would be a majority. */
+    private void cutOff(String what, List<LabNode> victims) {
+        if (what.equals("rack")) {
+            stage.cluster.cut(Cut.isolate(victims.getFirst().rack()));
+        } else {
+            victims.forEach(node -> stage.cluster.cut(Cut.isolate(node.name())));
+        }
+    }
+
+    /** The return is logged as a fault of its own, in which restarting nodes may take CPU from the others. */
+    private void outage(String kind, List<LabNode> victims, Runnable begin, Runnable end) {
+        boolean declaredLost = stage.during(kind, victims, () -> {
+            try {
+                begin.run();
+                hold(victims);
+                workload.lookUpUnfinished();
+                return !stage.hasAsMembers(victims);
+            } catch (RuntimeException e) {
+                end.run();
+                throw e;
+            }
+        });
+        stage.during(kind + "_ending", victims, () -> {
+            end.run();
+            victims.forEach(stage::awaitReady);
+            if (declaredLost) {
+                stage.awaitSettled();
+            }
+            return true;
+        });
+        victims.forEach(stage::showToClients);
+        pause(AFTERMATH);
+        workload.lookUpUnfinished();
+        stage.awaitSettled();
+    }
+
+    private void hold(List<LabNode> victims) {
+        if (plan.length().compareTo(SAMPLED_FROM) < 0) {
+            pause(plan.length());
+            return;
+        }
+        for (int i = 0; i < MEMORY_SAMPLES; i++) {
+            pause(plan.length().dividedBy(MEMORY_SAMPLES));
+            stage.nodes().stream().filter(node -> !victims.contains(node)).forEach(this::sampleMemory);
+        }
+    }
+
+    private void sampleMemory(LabNode node) {
+        node.process().ifPresent(process -> {
+            long resident = process.residentBytes();
+            node.liveHeapBytes()
+                    .ifPresent(live -> stage.record(new Event.Memory(Span.now(), node.name(), live, resident)));
+        });
+    }
+
+    private static void pause(Duration time) {
+        Deadline.after(time).pause(time);
+    }
+}

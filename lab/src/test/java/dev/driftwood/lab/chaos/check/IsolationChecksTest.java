@@ -1,0 +1,224 @@
+package dev.driftwood.lab.chaos.check;
+
+import static dev.driftwood.lab.chaos.check.HandMade.MISSING;
+import static dev.driftwood.lab.chaos.check.HandMade.NO_RECORD;
+import static dev.driftwood.lab.chaos.check.HandMade.PENDING;
+import static dev.driftwood.lab.chaos.check.HandMade.REFUSED;
+import static dev.driftwood.lab.chaos.check.HandMade.probe;
+import static dev.driftwood.lab.chaos.check.HandMade.saw;
+import static dev.driftwood.lab.chaos.check.HandMade.standing;
+import static dev.driftwood.lab.chaos.check.HandMade.step;
+import static dev.driftwood.lab.chaos.check.HandMade.succeeded;
+import static dev.driftwood.lab.chaos.history.Script.Action.APPEND;
+import static dev.driftwood.lab.chaos.history.Script.Action.READ;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.lab.chaos.history.Reply;
+import dev.driftwood.lab.chaos.history.Reply.Standing;
+import dev.driftwood.lab.chaos.history.Request;
+import dev.driftwood.lab.chaos.history.Request.Invoke;
+import dev.driftwood.lab.client.InvocationReply.Write;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The checks that depend on where replicas are. Clients ask s0. Losing s1 and s2 takes the majority of whichever key a
+ * story has placed on s0, s1 and s2, and of no other.
+ */
+class IsolationChecksTest {
+    private static final String ID = "a";
+    private static final String LOG = "b/log";
+    private static final String STRUCK = "b/struck";
+    private static final String SPARED = "b/spared";
+    private static final Reply UNAVAILABLE = new Reply.Problem(503, "");
+    private static final Invoke APPENDER = probe(ID, step(APPEND, ID, LOG));
+    private static final Standing APPENDED = succeeded(APPENDER, List.of(saw(1)), new Write(LOG, 1));
+    private static final Standing STILL_PENDING = standing(200, "pending");
+    private static final Standing GAVE_UP = standing(200, "failed", new Write(LOG, 1));
+
+    private final HandMade story = new HandMade().after(20);
+
+    @Test
+    void aShardThatKeepsItsMajorityOwesAnOutcomeWhateverElseIsDown() {
+        loseTheShardOf(STRUCK, 100).call(APPENDER, PENDING).after(31).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
+    void noneIsOwedWhileTheShardThatItWritesIsDown() {
+        loseTheShardOf(LOG, 100).call(APPENDER, PENDING).after(120).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).isEmpty();
+    }
+
+    @Test
+    void norWhileItsHomeIsDown() {
+        story.call(APPENDER, PENDING);
+        loseTheShardOf(ID, 100).after(120).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).isEmpty();
+    }
+
+    @Test
+    void aShardThatItOnlyReadsExcusesNoLateOutcome() {
+        Invoke reader = probe(ID, step(READ, "", STRUCK));
+        loseTheShardOf(STRUCK, 100).call(reader, PENDING).after(31).find(ID, STILL_PENDING);
+        assertThat(story.audit().find(ID, standing(200, "failed")).broken()).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
+    void aShardThatHasMovedAwayIsOwedItsOutcomeAgain() {
+        loseTheShardOf(LOG, 100).call(APPENDER, PENDING).after(5).place(LOG, "s0", "s1", "s3");
+        story.after(31).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
+    void aSlowDiskCountsAsReachable() {
+        story.place(LOG, "s0", "s1", "s2").fault(100, "slow_disk", "s1").fault(100, "kill", "s2");
+        story.call(APPENDER, PENDING).after(31).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
+    void errorsFromTheLostShardAreExpected() {
+        loseTheShardOf(STRUCK, 100).after(10).reads(10, STRUCK, UNAVAILABLE, 0).reads(10, SPARED, MISSING, 0);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void errorsFromAnotherShardAreCaught() {
+        loseTheShardOf(STRUCK, 100).after(10).reads(6, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void soAreLateAnswers() {
+        loseTheShardOf(STRUCK, 100).after(10).reads(6, SPARED, MISSING, 2);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void soAreRefusedInvocations() {
+        loseTheShardOf(STRUCK, 100).after(10);
+        List<String> ids = IntStream.range(0, 6).mapToObj(i -> "refused" + i).toList();
+        ids.forEach(id -> story.call(probe(id, step(READ, "", SPARED)), REFUSED));
+        story.audit();
+        ids.forEach(id -> story.find(id, NO_RECORD));
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void oneLateCallInAHundredIsAllowed() {
+        loseTheShardOf(STRUCK, 900).after(10).reads(594, SPARED, MISSING, 0).reads(6, SPARED, MISSING, 2);
+        assertThat(story.broken()).isEmpty();
+
+        assertThat(story.reads(1, SPARED, MISSING, 2).broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void theFirstTenSecondsOfAFaultAreNotJudged() {
+        loseTheShardOf(STRUCK, 100).reads(9, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void norAreCallsToAnImpairedNode() {
+        story.fault(100, "cut_leader", "s0").after(10).reads(9, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void butANodeWithASlowDiskMustAnswerInTime() {
+        story.fault(100, "slow_disk", "s0").after(10).reads(9, SPARED, MISSING, 2);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void shortFaultsAreAlsoJudgedTogether() {
+        story.fault(15, "kill", "s1").after(10).reads(3, SPARED, UNAVAILABLE, 0).after(20);
+        story.fault(15, "kill", "s2").after(10).reads(3, SPARED, UNAVAILABLE, 0);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void aClientThatHangsUpBeforeItsAnswerIsDueIsNotCounted() {
+        var hungUp = new Reply.Silence("java.net.http.HttpTimeoutException: waited 3 ms");
+        loseTheShardOf(STRUCK, 100).after(10).reads(6, SPARED, hungUp, 0);
+        assertThat(story.broken()).isEmpty();
+
+        assertThat(story.reads(10, SPARED, MISSING, 0)
+                        .reads(6, SPARED, hungUp, 2)
+                        .broken())
+                .containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void survivorsWithoutCpuAreExcusedInAShortFault() {
+        loseTheShardOf(STRUCK, 100).saturated(100, "s3").after(10).reads(6, SPARED, MISSING, 2);
+        assertThat(story.broken()).isEmpty();
+    }
+
+    @Test
+    void butNotInALongOne() {
+        loseTheShardOf(STRUCK, 120).saturated(120, "s3").after(10).reads(6, SPARED, MISSING, 2);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void norIfOnlyAVictimLacksIt() {
+        loseTheShardOf(STRUCK, 100).saturated(100, "s1").after(10).reads(6, SPARED, MISSING, 2);
+        assertThat(story.broken()).containsExactly(Promise.ISOLATED);
+    }
+
+    @Test
+    void failingAfterAWriteWhileOneRackIsDownIsCaught() {
+        story.fault(100, "kill", "s1").call(APPENDER, PENDING).after(22).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).contains(Promise.FINISHED);
+    }
+
+    @Test
+    void soIsFailingWhenHomeComesBack() {
+        story.call(APPENDER, PENDING);
+        loseTheShardOf(ID, 100).after(101).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
+    }
+
+    @Test
+    void soIsWaitingForAShardAndFailingWhenItIsBack() {
+        story.call(APPENDER, PENDING);
+        loseTheShardOf(LOG, 100).after(90).find(ID, STILL_PENDING).after(20).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
+    }
+
+    @Test
+    void itMayFailWhileAShardThatItNeedsIsStillDown() {
+        story.call(probe(ID, step(APPEND, ID, LOG), step(READ, "", STRUCK)), PENDING);
+        loseTheShardOf(STRUCK, 100).after(22).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).isEmpty();
+    }
+
+    @Test
+    void aHeapThatGrowsInAnOutageIsCaught() {
+        loseTheShardOf(STRUCK, 900).after(200).heap("s0", 100).after(200).heap("s0", 130);
+        assertThat(story.broken()).isEmpty();
+
+        assertThat(story.after(200).heap("s0", 160).broken()).containsExactly(Promise.BOUNDED);
+    }
+
+    @Test
+    void aRevokedKeyThatANodeBehindACutLetsInIsCaught() {
+        story.fault(300, "cut_rack", "s0", "s3").after(60).call(new Request.Trespass(SPARED), UNAVAILABLE);
+        assertThat(story.broken()).isEmpty();
+
+        assertThat(story.call(new Request.Trespass(SPARED), MISSING).broken()).containsExactly(Promise.EXPLICIT);
+    }
+
+    private HandMade loseTheShardOf(String key, int seconds) {
+        return story.place(key, "s0", "s1", "s2").fault(seconds, "kill", "s1", "s2");
+    }
+
+    private Set<Promise> endingAs(Standing outcome) {
+        return story.audit().find(ID, outcome).endsAs(LOG, 1, ID).broken();
+    }
+}
