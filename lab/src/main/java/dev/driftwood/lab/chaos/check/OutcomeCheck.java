@@ -47,7 +47,7 @@ final class OutcomeCheck {
 
     /**
      * For how long, with a majority reachable, an accepted invocation is known to have gone without an outcome that a
-     * fit node could tell.
+     * fit node could tell. A look-up that fails while its home is down does not show that it had not ended long before.
      */
     static Duration waited(Invocation invocation, Conditions conditions) {
         Optional<Call> acceptance = invocation.acceptance();
@@ -69,7 +69,8 @@ final class OutcomeCheck {
             } else if (says(call, standing -> standing.state().equals("pending"))
                     || (call.request() instanceof Find
                             && !says(call, Standing::ended)
-                            && conditions.wasFit(call.node(), span))) {
+                            && conditions.wasFit(call.node(), span)
+                            && conditions.reachable().heldThroughout(span, List.of(invocation.id())))) {
                 unanswered = Math.max(unanswered, span.start());
             }
         }

@@ -60,6 +60,20 @@ class IsolationChecksTest {
     }
 
     @Test
+    void aLookUpThatFailsWhileItsHomeIsDownSaysNothingOfTheTimeBefore() {
+        story.call(APPENDER, PENDING).after(45);
+        loseTheShardOf(ID, 100).after(90).find(ID, standing(503, ""));
+        assertThat(endingAs(APPENDED)).isEmpty();
+    }
+
+    @Test
+    void butOneThatFailsWhileItsHomeIsUpCountsAsNoOutcome() {
+        story.call(APPENDER, PENDING);
+        loseTheShardOf(STRUCK, 100).after(31).find(ID, standing(503, ""));
+        assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
     void aShardThatItOnlyReadsExcusesNoLateOutcome() {
         Invoke reader = probe(ID, step(READ, "", STRUCK));
         loseTheShardOf(STRUCK, 100).call(reader, PENDING).after(31).find(ID, STILL_PENDING);
