@@ -6,6 +6,7 @@ import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.liveness.Liveness;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.invocation.attempt.EffectHandler;
@@ -24,6 +25,7 @@ import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
 import dev.driftwood.invocation.host.LocalHomes;
+import dev.driftwood.invocation.host.MappedShards;
 import dev.driftwood.invocation.host.Quotes;
 import dev.driftwood.invocation.host.Reports;
 import dev.driftwood.invocation.host.Shipping;
@@ -84,6 +86,7 @@ public final class InvocationService implements AutoCloseable {
     private final Invocations invocations;
     private final Reports reports;
     private final Admission admission;
+    private final ShardCircuitBreaker breaker;
     private final LocalHomes localHomes;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
@@ -98,13 +101,17 @@ public final class InvocationService implements AutoCloseable {
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers);
         var homes = new Homes(cluster.groups(), settings.retention());
+        breaker = new ShardCircuitBreaker(
+                new MappedShards(cluster.maps(), cluster.liveness(), homes),
+                Thread::startVirtualThread,
+                System::nanoTime);
         var closing = new Closing(homes, cluster.store());
         var claims = new Claims(transport);
         admission = new Admission(
                 workers, cluster.turnstile(), demand, habits, lodgings::hasRoom, System::nanoTime, metrics);
         var endings = new Endings(transport, admission::learnFrom);
         var shipping = new Shipping(transport, cluster.liveness(), memory, quotes, habits, metrics);
-        var store = new StoreEffects(cluster.store(), memory);
+        var store = new StoreEffects(cluster.store(), breaker, memory);
         var reuse = new Reuse(settings.reuse(), reuseBytes, transport, store, metrics);
         placement = new ChosenPolicy(settings.placement(), quotes, demand);
         var handler = new EffectHandler(placement, shipping, workers, store, new Steps(homes, claims, closing), reuse);
@@ -121,12 +128,18 @@ public final class InvocationService implements AutoCloseable {
                 reuse,
                 reports,
                 endings::announce);
-        invocations = new Invocations(transport.self(), functions, homes, host, claims, endings, memory);
+        invocations = new Invocations(transport.self(), functions, homes, breaker, host, claims, endings, memory);
         localHomes = new LocalHomes(
                 cluster.groups(),
                 transport,
                 new Recovery.Surroundings(
-                        homes, closing, host, endings::announce, Thread::startVirtualThread, System::nanoTime));
+                        homes,
+                        closing,
+                        breaker,
+                        host,
+                        endings::announce,
+                        Thread::startVirtualThread,
+                        System::nanoTime));
 
         cluster.groups().register(new HomeMachine());
         shipping.deliverTo(host);
@@ -162,6 +175,7 @@ public final class InvocationService implements AutoCloseable {
         try {
             demand.fade();
             reports.send();
+            breaker.tick();
             localHomes.review();
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
@@ -183,6 +197,13 @@ public final class InvocationService implements AutoCloseable {
                 .register(metrics);
         Gauge.builder("driftwood.continuations.parked", lodgings::parkedCount)
                 .description("Continuations that wait here, in memory or on disk")
+                .register(metrics);
+        Gauge.builder("driftwood.invocations.suspended", localHomes::suspendedCount)
+                .description(
+                        "Invocations that wait on disk for a shard that they write, in the homes that this node leads")
+                .register(metrics);
+        Gauge.builder("driftwood.shards.unreachable", breaker::shardsDown)
+                .description("Shards that have not answered this node's probes for 5 s or more")
                 .register(metrics);
         Gauge.builder("driftwood.function.memory", memory::usedBytes)
                 .description("What functions have drawn from their budget")

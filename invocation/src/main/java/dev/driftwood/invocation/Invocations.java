@@ -3,10 +3,13 @@ package dev.driftwood.invocation;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.InvocationReply.Reason;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
@@ -15,6 +18,7 @@ import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
 import dev.driftwood.invocation.host.Reports;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /** The way in for clients: admits an invocation, starts it here, has its home accept it, and waits for its end. */
 public final class Invocations {
@@ -45,9 +50,13 @@ public final class Invocations {
     /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
     private static final int LAGS_IN_PATIENCE = 8;
 
+    private static final int MAX_ID_DRAWS = 16;
+
     private final NodeId self;
     private final Functions functions;
     private final Homes homes;
+    private final ShardCircuitBreaker breaker;
+    private final BlockedSends blockedSends;
     private final Host host;
     private final Claims claims;
     private final Endings endings;
@@ -56,18 +65,41 @@ public final class Invocations {
     private final SecureRandom seeds = new SecureRandom();
 
     Invocations(
-            NodeId self, Functions functions, Homes homes, Host host, Claims claims, Endings endings, Budget memory) {
+            NodeId self,
+            Functions functions,
+            Homes homes,
+            ShardCircuitBreaker breaker,
+            Host host,
+            Claims claims,
+            Endings endings,
+            Budget memory) {
         this.self = self;
         this.functions = functions;
         this.homes = homes;
+        this.breaker = breaker;
+        blockedSends = new BlockedSends(breaker);
         this.host = host;
         this.claims = claims;
         this.endings = endings;
         this.memory = memory;
     }
 
+    /** An id for a client that names none. After the client's prefix, it has a home that is not known to be down. */
+    public String newId(String prefix) {
+        String id = UUID.randomUUID().toString();
+        for (int draw = 1; draw < MAX_ID_DRAWS && breaker.isOpen(KeyHash.of(prefix + id)); draw++) {
+            id = UUID.randomUUID().toString();
+        }
+        return id;
+    }
+
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
+        KeyHash home = KeyHash.of(request.id());
+        if (breaker.isOpen(home)) {
+            return new InvocationReply.Refused(
+                    Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
+        }
         Optional<Code> code;
         try {
             code = functions.resolve(request.function());
@@ -86,6 +118,7 @@ public final class Invocations {
         try (var _ = lease.get()) {
             return send(describe(request, code.get()), wait);
         } catch (HomeUnreachable e) {
+            var _ = breaker.probe(home);
             String why = String.valueOf(e.getMessage());
             return e.mayApply()
                     ? new InvocationReply.Unknown(why)
@@ -99,18 +132,24 @@ public final class Invocations {
     }
 
     private InvocationReply send(Request request, Duration wait) throws HomeUnreachable {
-        if (!host.admit(request)) {
+        Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
+        if (!(knownObstacle.isPresent() ? host.admitQuestion() : host.admit(request))) {
             return overloaded();
         }
         var send = new Send(homes, request);
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
-            if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
+            if (knownObstacle.isPresent()) {
+                send.withdraw(knownObstacle.get());
+            } else if (wait.compareTo(CLAIM_PATIENCE) > 0 && headStarts.pay()) {
                 startThenAccept(send);
             } else {
                 send.acceptFirst().ifPresent(host::start);
             }
             Verdict verdict = send.verdict();
+            if (!verdict.hasEntry()) {
+                return refuse(request, send.obstacle().orElseThrow());
+            }
             var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {
                 return new InvocationReply.Refused(
@@ -126,12 +165,20 @@ public final class Invocations {
         }
     }
 
+    private InvocationReply refuse(Request request, Blocked obstacle) {
+        blockedSends.remember(request, obstacle);
+        // Another node may have found the shard down. This one has to learn it too, to spare the next send.
+        var _ = breaker.probe(new KeyHash(obstacle.getKeyHash()));
+        return new InvocationReply.Refused(
+                Reason.UNAVAILABLE, "the shard of " + obstacle.getName() + " is unavailable; try again later");
+    }
+
     private void startThenAccept(Send send) throws HomeUnreachable {
         host.startEarly(send.request());
         if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE))))) {
             return;
         }
-        if (host.admitRetry()) {
+        if (host.admitRetry(send.request().getCode().getHash(), Duration.ZERO)) {
             send.acceptForAnotherAttempt().ifPresent(host::start);
         } else {
             var _ = send.acceptFirst();
@@ -155,7 +202,10 @@ public final class Invocations {
 
     private Entry askHome(Entry known) {
         try {
-            return host.admitQuestion() ? homes.find(known.getRequest().getId()).orElse(known) : known;
+            String id = known.getRequest().getId();
+            return !breaker.isOpen(KeyHash.of(id)) && host.admitQuestion()
+                    ? homes.find(id).orElse(known)
+                    : known;
         } catch (HomeUnreachable _) {
             return known;
         }

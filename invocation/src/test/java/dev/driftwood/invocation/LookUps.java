@@ -1,14 +1,44 @@
 package dev.driftwood.invocation;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A store that has no objects, and may only be asked to open them. */
 public final class LookUps {
     private LookUps() {}
+
+    public static ShardCircuitBreaker breakerOfOneHealthyShard() {
+        var shard = new ShardCircuitBreaker.Shards() {
+            @Override
+            public ShardId shardFor(KeyHash key) {
+                return new ShardId(1);
+            }
+
+            @Override
+            public List<KeyHash> oneKeyOfEach() {
+                return List.of(new KeyHash(0));
+            }
+
+            @Override
+            public boolean looksDown(ShardId id) {
+                return false;
+            }
+
+            @Override
+            public boolean answers(KeyHash key, Duration patience) {
+                return true;
+            }
+        };
+        return new ShardCircuitBreaker(shard, Runnable::run, System::nanoTime);
+    }
 
     public static ObjectCalls thatFirst(Consumer<Deadline> wait) {
         Class<?>[] calls = {ObjectCalls.class};

@@ -64,7 +64,7 @@ final class Node implements AutoCloseable {
         // Each of these registers its machine with the groups, which must know them all before they start.
         var membership = own(new Membership(config.membership(), identity, transport, maps, groups, meters));
         var store = own(new ReplicatedStore(config.store(), transport, maps, liveness, groups, meters));
-        var turnstile = new Turnstile(config.functions().cores(), transport.lag()::recent, meters);
+        var turnstile = new Turnstile(config.functions().cores(), transport.lag()::recent, System::nanoTime, meters);
         var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, turnstile);
         functions = own(new InvocationService(config.functions(), cluster, meters));
 

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,12 +21,14 @@ public final class Turnstile {
     private static final Duration STEP = Duration.ofMillis(5);
 
     private final Supplier<Duration> lag;
+    private final LongSupplier nanoTime;
     private final Lines lines;
     private boolean isTurning;
 
-    public Turnstile(int cores, Supplier<Duration> lag, MeterRegistry metrics) {
+    public Turnstile(int cores, Supplier<Duration> lag, LongSupplier nanoTime, MeterRegistry metrics) {
         this.lag = lag;
-        lines = new Lines(cores, System.nanoTime());
+        this.nanoTime = nanoTime;
+        lines = new Lines(cores, nanoTime.getAsLong());
         Gauge.builder("driftwood.lag", () -> (double) lag.get().toNanos() / 1e9)
                 .description("How long messages wait for a thread, here or at the peers that this node calls")
                 .baseUnit("seconds")
@@ -70,6 +73,6 @@ public final class Turnstile {
     }
 
     private void advance() {
-        lines.advance(lag.get(), System.nanoTime());
+        lines.advance(lag.get(), nanoTime.getAsLong());
     }
 }

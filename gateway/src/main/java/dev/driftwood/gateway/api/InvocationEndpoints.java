@@ -18,7 +18,6 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +58,7 @@ public final class InvocationEndpoints {
     private Response invoke(Endpoint.Call call) throws IOException {
         String id = call.request()
                 .header("Idempotency-Key")
-                .orElseGet(() -> UUID.randomUUID().toString());
+                .orElseGet(() -> invocations.newId(call.caller().invocationPrefix()));
         if (!ID.matcher(id).matches()) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "An Idempotency-Key is 1 to " + InvocationRequest.MAX_ID_LENGTH + " printable ASCII characters.");

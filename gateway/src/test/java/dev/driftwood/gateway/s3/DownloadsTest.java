@@ -68,7 +68,8 @@ class DownloadsTest {
         var content = new byte[size];
         new Random(size).nextBytes(content);
         var admission = new RequestAdmission(
-                new Budget("requests", 4 * MIB), new Turnstile(1, () -> Duration.ZERO, new SimpleMeterRegistry()));
+                new Budget("requests", 4 * MIB),
+                new Turnstile(1, () -> Duration.ZERO, System::nanoTime, new SimpleMeterRegistry()));
         var downloads = new Downloads(new Storage(storeOf(content), admission));
         try (var server = new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

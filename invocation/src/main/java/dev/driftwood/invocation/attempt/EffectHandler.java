@@ -36,6 +36,9 @@ public record EffectHandler(
                 return handle(attempt, first);
             } catch (Doomed doomed) {
                 return steps.giveUp(attempt, doomed.fault());
+            } catch (ShardUnavailable unavailable) {
+                steps.block(attempt, unavailable.blocked());
+                return Optional.empty();
             }
         } catch (Superseded | HomeUnreachable | StoreException e) {
             log.info("An attempt stopped: {}", e.getMessage());
@@ -131,6 +134,8 @@ public record EffectHandler(
         History history = attempt.history();
         Intent intent = history.intent(mutation.key());
         if (!history.isReplaying()) {
+            // An intent has to be settled, so one at a shard that is down would bind the invocation until it returns.
+            store.requireWritable(mutation.key());
             steps.intend(attempt, intent);
         }
         WriteId id = attempt.number().write(history.step());

@@ -5,6 +5,7 @@ import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
@@ -41,6 +42,16 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
             claim(attempt, FirstStep.newBuilder());
         }
         return closing.giveUp(attempt.number(), fault);
+    }
+
+    /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
+    void block(Attempt attempt, Blocked at) throws Superseded, HomeUnreachable {
+        Blocked blocked =
+                at.toBuilder().setCpuMicros(attempt.journey().cpuNanos() / 1000).build();
+        if (!attempt.isAccepted()) {
+            claim(attempt, FirstStep.newBuilder().setBlocked(blocked));
+        }
+        homes.block(attempt.number(), blocked);
     }
 
     /** Returns whether the step was granted with the acceptance. */

@@ -2,6 +2,8 @@ package dev.driftwood.invocation.attempt;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.function.Grants;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +45,12 @@ public final class StoreEffects {
     private static final long MOST_LEAD_BYTES = 3 << 20;
 
     private final ObjectCalls store;
+    private final ShardCircuitBreaker breaker;
     private final Budget memory;
 
-    public StoreEffects(ObjectCalls store, Budget memory) {
+    public StoreEffects(ObjectCalls store, ShardCircuitBreaker breaker, Budget memory) {
         this.store = store;
+        this.breaker = breaker;
         this.memory = memory;
     }
 
@@ -77,7 +82,9 @@ public final class StoreEffects {
     /** No object has a bad name, so one is simply missing. That is what a program that probes for a file expects. */
     Answer lookUp(String key) {
         try {
-            return store.open(ObjectName.parse(key), patience(0))
+            ObjectName name = ObjectName.parse(key);
+            requireAvailable(name, false);
+            return watched(name, false, () -> store.open(name, patience(0)))
                     .<Answer>map(found -> new Answer.Found(found.version(), found.size()))
                     .orElseGet(Answer.Missing::new);
         } catch (InvalidNameException _) {
@@ -88,9 +95,35 @@ public final class StoreEffects {
     /** Looks each of the prefix's keys up afresh, and compares. */
     boolean wouldAnswerAlike(Prefix prefix) {
         List<Observation> before = prefix.getHistory().getDraft().getObservationsList();
-        return IntStream.range(0, before.size())
-                .allMatch(i -> Recordings.record(lookUp(prefix.getLookUps(i)))
-                        .equals(before.get(i).getAnswer()));
+        try {
+            return IntStream.range(0, before.size())
+                    .allMatch(i -> Recordings.record(lookUp(prefix.getLookUps(i)))
+                            .equals(before.get(i).getAnswer()));
+        } catch (ShardUnavailable _) {
+            return false;
+        }
+    }
+
+    void requireWritable(String key) {
+        requireAvailable(ObjectName.parse(key), true);
+    }
+
+    private void requireAvailable(ObjectName name, boolean isWrite) {
+        KeyHash key = name.hash();
+        if (breaker.isOpen(key)) {
+            throw new ShardUnavailable(name.toString(), key, isWrite);
+        }
+    }
+
+    /** Makes a call to the object's shard, and tells the circuit breaker if the shard does not answer. */
+    private <T> T watched(ObjectName name, boolean isWrite, Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
+            var _ = breaker.probe(name.hash());
+            requireAvailable(name, isWrite);
+            throw e;
+        }
     }
 
     Answer read(Effect.Read read, Scratch scratch) throws Superseded {
@@ -99,7 +132,8 @@ public final class StoreEffects {
         }
         Deadline deadline = patience(read.length());
         ByteBuffer buffer = scratch.take(read.length(), deadline);
-        store.read(ObjectName.parse(read.key()), read.version(), read.offset(), buffer, deadline);
+        ObjectName name = ObjectName.parse(read.key());
+        watched(name, false, () -> store.read(name, read.version(), read.offset(), buffer, deadline));
         return new Answer.Bytes(MemorySegment.ofBuffer(buffer.flip()));
     }
 
@@ -179,6 +213,9 @@ public final class StoreEffects {
         } catch (InvalidNameException e) {
             return new Answer.Rejected("cannot list that prefix: " + e.getMessage());
         }
+        breaker.anyOpen().ifPresent(key -> {
+            throw new ShardUnavailable("a part of the listing of " + list.prefix(), key, false);
+        });
         String root = bucket + "/";
         String prefix = slash < 0 ? "" : list.prefix().substring(slash + 1);
         Optional<String> after = list.after().startsWith(root)
@@ -200,7 +237,8 @@ public final class StoreEffects {
     Answer write(Effect.Mutation effect, WriteId id, long mark) throws Doomed, Superseded {
         Deadline deadline = patience(effect.bytes().size());
         try {
-            return answerTo(effect, store.write(mutation(effect), id, mark, deadline));
+            Mutation mutation = mutation(effect);
+            return answerTo(effect, watched(mutation.name(), true, () -> store.write(mutation, id, mark, deadline)));
         } catch (StoreException.DiskFull full) {
             throw Doomed.diskFull(full);
         }

@@ -6,7 +6,6 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,9 +13,6 @@ import java.util.Optional;
 /** Gives up on an invocation, in the one order that leaves no write in the air. Anyone may do it, or do it again. */
 public final class Closing {
     private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(6);
-
-    /** A shard that is only changing its leader has a majority, and must not earn an invocation its time again. */
-    private static final Duration PROBE_PATIENCE = Duration.ofSeconds(5);
 
     private final Homes homes;
     private final ObjectCalls store;
@@ -47,18 +43,5 @@ public final class Closing {
             // The mark has passed it, so it has ended and this changes nothing, unless a revived home has lost its end.
             case WriteResult.Forgotten _ -> homes.fail(number, 0);
         };
-    }
-
-    /** Whether giving up now would only wait for the same shard that the function is waiting for. */
-    boolean wouldStall(Entry entry) {
-        if (entry.getIntents() == 0) {
-            return false;
-        }
-        try {
-            store.open(ObjectName.parse(entry.getOpenKey()), Deadline.after(PROBE_PATIENCE));
-            return false;
-        } catch (StoreException _) {
-            return true;
-        }
     }
 }

@@ -10,11 +10,16 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Suspension;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * Where a home keeps its entries. Numbers are big-endian.
@@ -22,7 +27,8 @@ import java.util.function.Predicate;
  * <pre>
  *   'c'                          Counters
  *   'n' | id                     sequence:8
- *   'u' | sequence:8             Entry, unfinished
+ *   'u' | sequence:8             Entry, unfinished and active
+ *   's' | sequence:8             Entry, unfinished and suspended
  *   'h' | sequence:8 | step:4    Intent, until the invocation ends
  *   'e' | sequence:8             Entry, ended
  * </pre>
@@ -31,7 +37,8 @@ import java.util.function.Predicate;
  */
 class Entries {
     private static final ByteString COUNTERS = ByteString.copyFromUtf8("c");
-    private static final char UNFINISHED = 'u';
+    private static final char ACTIVE = 'u';
+    private static final char SUSPENDED = 's';
     private static final char ENDED = 'e';
 
     private final TableView view;
@@ -54,15 +61,34 @@ class Entries {
     }
 
     Optional<Entry> unfinished(long sequence) {
-        return get(key(UNFINISHED, sequence), Entry.parser());
+        return get(key(ACTIVE, sequence), Entry.parser()).or(() -> get(key(SUSPENDED, sequence), Entry.parser()));
     }
 
-    List<Entry> unfinished() {
+    /** Reads the entries one at a time, so that their arguments are never all in memory. */
+    Stream<Entry> unfinished() {
         Counters counters = counters();
-        if (counters.getMark() == counters.getNextSequence()) {
-            return List.of();
-        }
-        return all(key(UNFINISHED, counters.getMark()), key(UNFINISHED, counters.getNextSequence()), Entry.parser());
+        return Stream.concat(suspendedEntries(counters), activeEntries(counters));
+    }
+
+    List<Unfinished> active() {
+        return activeEntries(counters()).map(Unfinished::of).toList();
+    }
+
+    /** The key that each suspended invocation waits for, by its sequence number. */
+    Map<Long, KeyHash> suspended() {
+        Map<Long, KeyHash> awaited = new TreeMap<>();
+        suspendedEntries(counters())
+                .forEach(entry -> awaited.put(
+                        entry.getSequence(), new KeyHash(entry.getSuspension().getKeyHash())));
+        return awaited;
+    }
+
+    private Stream<Entry> activeEntries(Counters counters) {
+        return scan(ACTIVE, counters.getFirstActive(), counters.getNextSequence());
+    }
+
+    private Stream<Entry> suspendedEntries(Counters counters) {
+        return scan(SUSPENDED, counters.getMark(), counters.getNextSequence());
     }
 
     Optional<Intent> intent(long sequence, int step) {
@@ -78,6 +104,8 @@ class Entries {
     }
 
     static final class Editor extends Entries {
+        private static final int GETS_BEFORE_A_SCAN = 16;
+
         private final Table table;
 
         Editor(Table table) {
@@ -96,8 +124,22 @@ class Entries {
 
         Entry update(Entry.Builder unfinished) {
             Entry entry = unfinished.build();
-            table.put(key(UNFINISHED, entry.getSequence()), entry.toByteString());
+            table.put(keyOf(entry), entry.toByteString());
             return entry;
+        }
+
+        void suspend(Entry active, Suspension suspension) {
+            table.delete(keyOf(active));
+            Entry entry = update(active.toBuilder().setSuspension(suspension));
+            save(withFirstActiveRaised(withSuspended(counters(), entry, 1), entry));
+        }
+
+        Entry resume(Entry.Builder suspended) {
+            Entry entry = suspended.build();
+            table.delete(keyOf(entry));
+            Counters.Builder counters = withSuspended(counters(), entry, -1);
+            save(counters.setFirstActive(Math.min(counters.getFirstActive(), entry.getSequence())));
+            return update(suspended.clearSuspension());
         }
 
         void putIntent(long sequence, int step, Intent intent) {
@@ -108,36 +150,65 @@ class Entries {
         Entry end(Entry unfinished, Entry ended) {
             remove(unfinished);
             table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
-            save(withMarkRaised(counters()));
             return ended;
         }
 
         /** Lets go of the unfinished entries that a split gave to the other half. Its ended ones just expire here too. */
         void narrow(HashRange range) {
-            for (Entry entry : unfinished()) {
-                if (!range.contains(KeyHash.of(entry.getRequest().getId()))) {
-                    remove(entry);
-                    table.delete(nameKey(entry.getRequest().getId()));
-                }
+            List<Long> leaving = unfinished()
+                    .filter(entry ->
+                            !range.contains(KeyHash.of(entry.getRequest().getId())))
+                    .map(Entry::getSequence)
+                    .toList();
+            for (long sequence : leaving) {
+                Entry entry = unfinished(sequence).orElseThrow();
+                remove(entry);
+                table.delete(nameKey(entry.getRequest().getId()));
             }
             Counters counters = counters();
-            save(withMarkRaised(counters).setSplits(counters.getSplits() + 1));
+            save(counters.toBuilder().setSplits(counters.getSplits() + 1));
         }
 
         private void remove(Entry unfinished) {
             for (int step = 0; step < unfinished.getIntents(); step++) {
                 table.delete(intentKey(unfinished.getSequence(), step));
             }
-            table.delete(key(UNFINISHED, unfinished.getSequence()));
+            table.delete(keyOf(unfinished));
+            Counters.Builder counters = unfinished.hasSuspension()
+                    ? withSuspended(counters(), unfinished, -1)
+                    : withFirstActiveRaised(counters().toBuilder(), unfinished);
+            if (counters.getMark() == unfinished.getSequence()) {
+                counters.setMark(
+                        counters.getSuspendedMicros() == 0
+                                ? counters.getFirstActive()
+                                : firstOf(SUSPENDED, counters.getMark(), counters.getFirstActive()));
+            }
+            save(counters);
         }
 
-        private Counters.Builder withMarkRaised(Counters counters) {
-            long mark = counters.getMark();
-            while (mark < counters.getNextSequence()
-                    && table.get(key(UNFINISHED, mark)).isEmpty()) {
-                mark++;
+        private static Counters.Builder withSuspended(Counters counters, Entry entry, int sign) {
+            return counters.toBuilder()
+                    .setSuspendedMicros(counters.getSuspendedMicros()
+                            + sign * entry.getSuspension().getCostMicros())
+                    .setSuspendedEdits(counters.getSuspendedEdits() + 1);
+        }
+
+        private Counters.Builder withFirstActiveRaised(Counters.Builder counters, Entry noLongerActive) {
+            return counters.getFirstActive() == noLongerActive.getSequence()
+                    ? counters.setFirstActive(
+                            firstOf(ACTIVE, noLongerActive.getSequence() + 1, counters.getNextSequence()))
+                    : counters;
+        }
+
+        /** The lowest sequence number with such a row, or {@code end}. It is usually near, and a scan costs many gets. */
+        private long firstOf(char kind, long start, long end) {
+            long sequence = start;
+            for (; sequence < Math.min(end, start + GETS_BEFORE_A_SCAN); sequence++) {
+                if (table.get(key(kind, sequence)).isPresent()) {
+                    return sequence;
+                }
             }
-            return counters.toBuilder().setMark(mark);
+            return scan(kind, sequence, end).findFirst().map(Entry::getSequence).orElse(end);
         }
 
         void enterPeriod(long period) {
@@ -166,6 +237,11 @@ class Entries {
         }
 
         private void save(Counters.Builder counters) {
+            assert counters.getOldest() <= counters.getMark()
+                            && counters.getMark() <= counters.getFirstActive()
+                            && counters.getFirstActive() <= counters.getNextSequence()
+                            && counters.getSuspendedMicros() >= 0
+                    : counters;
             table.put(COUNTERS, counters.build().toByteString());
         }
     }
@@ -174,10 +250,12 @@ class Entries {
         return view.get(key).map(value -> parse(parser, value));
     }
 
-    private <T> List<T> all(ByteString from, ByteString to, Parser<T> parser) {
-        List<T> values = new ArrayList<>();
-        view.scan(from, to).forEach(entry -> values.add(parse(parser, entry.value())));
-        return values;
+    final Stream<Entry> scan(char kind, long start, long end) {
+        return start >= end
+                ? Stream.empty()
+                : StreamSupport.stream(
+                                view.scan(key(kind, start), key(kind, end)).spliterator(), false)
+                        .map(row -> parse(Entry.parser(), row.value()));
     }
 
     /** For bytes that a node of this cluster wrote, and that a checksum has vouched for. */
@@ -191,6 +269,10 @@ class Entries {
 
     private static ByteString nameKey(String id) {
         return ByteString.copyFromUtf8("n" + id);
+    }
+
+    private static ByteString keyOf(Entry unfinished) {
+        return key(unfinished.hasSuspension() ? SUSPENDED : ACTIVE, unfinished.getSequence());
     }
 
     private static ByteString key(char kind, long sequence) {

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
@@ -17,6 +18,7 @@ import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -49,6 +51,16 @@ public final class Homes {
             return entryOf(verdict(groups.query(KeyHash.of(id), HomeMachine.ID, query, Deadline.after(PATIENCE))));
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
+        }
+    }
+
+    /** Whether the key's shard has a majority. Every shard is a home, and can say that no invocation has an empty id. */
+    public boolean answers(KeyHash key, Duration patience) {
+        try {
+            groups.query(key, HomeMachine.ID, ByteString.EMPTY, Deadline.after(patience));
+            return true;
+        } catch (NotApplied _) {
+            return false;
         }
     }
 
@@ -108,9 +120,18 @@ public final class Homes {
         return commit(number, Command.newBuilder().setRetry(retry));
     }
 
-    void reprieve(InvocationNumber number) throws HomeUnreachable {
-        var reprieve = Command.Reprieve.newBuilder().setSequence(number.sequence());
-        commit(number, Command.newBuilder().setReprieve(reprieve));
+    /** Tells home where an attempt stopped, so that it starts no other until that shard answers. */
+    public void block(InvocationNumber number, Blocked blocked) throws HomeUnreachable {
+        var block = Command.Block.newBuilder().setSequence(number.sequence()).setBlocked(blocked);
+        commit(number, Command.newBuilder().setBlock(block));
+    }
+
+    boolean suspend(InvocationNumber number, Command.Suspend suspend) throws HomeUnreachable {
+        return commit(number, Command.newBuilder().setSuspend(suspend)).getGranted();
+    }
+
+    void resume(ShardId home, List<Long> sequences) throws HomeUnreachable {
+        commit(home, Command.newBuilder().setResume(Command.Resume.newBuilder().addAllSequences(sequences)));
     }
 
     void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {

@@ -10,7 +10,9 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.invocation.wire.Verdict;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -45,9 +47,19 @@ import java.util.Optional;
  *       halves, so its mark never rises again, and shards keep its last few results for good.
  * </ol>
  *
- * No clock is part of this argument. Ages and periods only decide when to give up and when to forget.
+ * No clock is part of this argument. Ages, suspensions and periods only decide when to try again, when to give up and
+ * when to forget. A suspended invocation is unfinished like any other, and its attempts may still take steps.
  */
 final class Ledger {
+
+    /** The promised 30 s run from a shard's return, and its election and the probe may have used this much of them. */
+    static final Duration AGE_ON_RESUMING = Duration.ofSeconds(8);
+
+    /** All that is suspended falls due together, so a home suspends no more than a node can then finish in time. */
+    private static final long MAX_SUSPENDED_MICROS = 3_000_000;
+
+    /** About what the commits of a replay cost, beside the function itself. */
+    private static final long REPLAY_OVERHEAD_MICROS = 20_000;
 
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
@@ -75,7 +87,9 @@ final class Ledger {
             case FAIL -> fail(command.getFail());
             case RETRY -> retry(command.getRetry());
             case AGE -> age(command.getAge());
-            case REPRIEVE -> reprieve(command.getReprieve());
+            case BLOCK -> block(command.getBlock());
+            case SUSPEND -> suspend(command.getSuspend());
+            case RESUME -> resume(command.getResume());
             case EXPIRE -> expire(command.getExpire());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
@@ -113,7 +127,7 @@ final class Ledger {
                         .setSequence(entry.getSequence())
                         .setEnding(first.getEnding())
                         .build());
-            case KIND_NOT_SET -> DENIED;
+            case BLOCKED, KIND_NOT_SET -> DENIED;
         };
         return verdict(true, step.hasEntry() ? step.getEntry() : entry).toBuilder()
                 .setTookStep(step.getGranted())
@@ -128,7 +142,8 @@ final class Ledger {
         Entry entry = running.get();
         if (intend.getStep() == entry.getIntents()) {
             entries.putIntent(entry.getSequence(), intend.getStep(), intend.getIntent());
-            entries.update(entry.toBuilder()
+            entries.update(resumed(entry).toBuilder()
+                    .clearBlocked()
                     .setIntents(entry.getIntents() + 1)
                     .setOpenKey(intend.getIntent().getKey()));
         }
@@ -169,6 +184,7 @@ final class Ledger {
         return running(retry.getSequence())
                 .filter(entry -> entry.getAttempts() <= retry.getAttempt())
                 .map(entry -> entries.update(entry.toBuilder()
+                        .clearBlocked()
                         .setAttempts(retry.getAttempt())
                         .setExcused(Math.max(entry.getExcused(), retry.getExcused()))))
                 .map(entry -> verdict(true, entry).toBuilder()
@@ -180,16 +196,48 @@ final class Ledger {
     private Verdict age(Command.Age age) {
         age.getMillisBySequenceMap()
                 .forEach((sequence, millis) -> entries.unfinished(sequence)
-                        .filter(entry -> entry.getAgeMillis() < millis)
+                        .filter(entry -> !entry.hasSuspension() && entry.getAgeMillis() < millis)
                         .ifPresent(entry -> entries.update(entry.toBuilder().setAgeMillis(millis))));
         return DENIED;
     }
 
-    private Verdict reprieve(Command.Reprieve reprieve) {
-        running(reprieve.getSequence())
-                .ifPresent(entry ->
-                        entries.update(entry.toBuilder().clearAgeMillis().setExcused(entry.getAttempts())));
+    private Verdict block(Command.Block block) {
+        running(block.getSequence())
+                .ifPresent(entry -> entries.update(entry.toBuilder().setBlocked(block.getBlocked())));
         return DENIED;
+    }
+
+    static boolean maySuspendMore(Counters counters) {
+        return counters.getSuspendedMicros() < MAX_SUSPENDED_MICROS;
+    }
+
+    private Verdict suspend(Command.Suspend suspend) {
+        Optional<Entry> stalled = entries.unfinished(suspend.getSequence())
+                .filter(entry -> !entry.hasSuspension()
+                        && entry.getAttempts() == suspend.getAttempts()
+                        && entry.getIntents() == suspend.getIntents())
+                .filter(_ -> !suspend.getCouldFailInstead() || maySuspendMore(entries.counters()));
+        stalled.ifPresent(entry -> entries.suspend(
+                entry,
+                Suspension.newBuilder()
+                        .setKeyHash(suspend.getKeyHash())
+                        .setCostMicros(entry.getBlocked().getCpuMicros() + REPLAY_OVERHEAD_MICROS)
+                        .build()));
+        return Verdict.newBuilder().setGranted(stalled.isPresent()).build();
+    }
+
+    private Verdict resume(Command.Resume resume) {
+        resume.getSequencesList()
+                .forEach(sequence -> entries.unfinished(sequence).ifPresent(this::resumed));
+        return DENIED;
+    }
+
+    private Entry resumed(Entry entry) {
+        return entry.hasSuspension()
+                ? entries.resume(entry.toBuilder()
+                        .setAgeMillis(AGE_ON_RESUMING.toMillis())
+                        .setExcused(entry.getAttempts()))
+                : entry;
     }
 
     private Verdict expire(Command.Expire expire) {

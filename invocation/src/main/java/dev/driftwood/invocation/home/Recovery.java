@@ -2,20 +2,25 @@ package dev.driftwood.invocation.home;
 
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
-import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -26,8 +31,14 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
 /**
- * Sees to it that every invocation of one home ends. Each replica watches, and the leader acts: it starts another
- * attempt when one goes quiet, and gives up when time or attempts run out.
+ * Sees to it that every invocation of one home ends. Each replica watches, and the leader acts:
+ *
+ * <ul>
+ *   <li>When an attempt goes quiet, it starts another, but never while a shard that the invocation needs is silent.
+ *   <li>When the invocation has written and the shard that it writes is down, it <em>suspends</em> the invocation. That
+ *       stops its clock and leaves it on disk, until the node's one probe of that shard is answered.
+ *   <li>When time or attempts run out, it gives up.
+ * </ul>
  *
  * <p>Nothing here bears on safety. A wrong guess, or two replicas that both believe they lead, only makes rival
  * attempts, which the {@link Ledger} stops. Each replica times an invocation by its own monotonic clock, and the leader
@@ -48,13 +59,13 @@ public final class Recovery {
     static final int MAX_ATTEMPTS = 5;
 
     private static final Duration AGE_STEP = Duration.ofSeconds(1);
-    private static final int MAX_AGED_AT_ONCE = 20_000;
+    private static final int MAX_IN_ONE_COMMAND = 20_000;
     private static final Logger log = LoggerFactory.getLogger(Recovery.class);
 
     /** Where recovery's new attempts run. */
     public interface Runner {
-        /** Whether there is room for another attempt now. If so, it is counted as started. */
-        boolean admitRetry();
+        /** Whether there is room for another attempt of the module with this hash. If so, it is counted as started. */
+        boolean admitRetry(String code, Duration replayCpu);
 
         /** How long messages now wait for a thread. */
         Duration lag();
@@ -67,12 +78,15 @@ public final class Recovery {
     public record Surroundings(
             Homes homes,
             Closing closing,
+            ShardCircuitBreaker breaker,
             Runner runner,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}
 
-    private record State(long index, HashRange range, Counters counters, List<Entry> unfinished) {}
+    /** @param suspended the key that each suspended invocation waits for, by its sequence number */
+    private record State(
+            long index, HashRange range, Counters counters, List<Unfinished> active, Map<Long, KeyHash> suspended) {}
 
     private interface Task {
         void run() throws HomeUnreachable;
@@ -84,6 +98,7 @@ public final class Recovery {
     private Map<Long, Watch> watches = new HashMap<>();
     private @Nullable State lastRead;
     private long agedAt;
+    private boolean isResuming;
     private long period = -1;
     private long periodSeenAt;
 
@@ -102,7 +117,9 @@ public final class Recovery {
         if (watch != null) {
             watch.heardAt = now();
         }
-        return watch != null || number.sequence() >= lastRead.counters().getNextSequence();
+        return watch != null
+                || lastRead.suspended().containsKey(number.sequence())
+                || number.sequence() >= lastRead.counters().getNextSequence();
     }
 
     /** A shard that has never split does not know its range, but has accepted all its invocations itself. */
@@ -118,6 +135,10 @@ public final class Recovery {
         }
     }
 
+    public synchronized int suspendedCount() {
+        return lastRead == null ? 0 : lastRead.suspended().size();
+    }
+
     /** Call this a few times a second. It never waits. */
     public synchronized void review(Replica replica) throws NotApplied {
         State state = stateOf(replica);
@@ -125,59 +146,93 @@ public final class Recovery {
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
             commitAges();
+            resumeThoseWhoseShardAnswers(state.suspended());
             Duration limit = timeLimit();
-            state.unfinished().forEach(entry -> consider(entry, limit));
+            // If there is room for only some retries, those that have written go first.
+            state.active().stream()
+                    .sorted(Comparator.comparing(invocation -> invocation.intents() == 0))
+                    .forEach(invocation -> consider(invocation, state.counters(), limit));
         }
     }
 
-    /** The table changes only with the log, so an idle home is not read again. */
+    /** The table changes only with the log, so an idle home is not read again, and nor are suspended invocations. */
     private State stateOf(Replica replica) throws NotApplied {
-        if (lastRead == null || lastRead.index() != replica.context().index()) {
-            lastRead = replica.read(HomeMachine.ID, (view, context) -> {
-                var entries = new Entries(view);
-                return new State(context.index(), context.range(), entries.counters(), entries.unfinished());
-            });
+        State last = lastRead;
+        if (last != null && last.index() == replica.context().index()) {
+            return last;
         }
+        lastRead = replica.read(HomeMachine.ID, (view, context) -> {
+            var entries = new Entries(view);
+            Counters counters = entries.counters();
+            boolean areTheSame = last != null && last.counters().getSuspendedEdits() == counters.getSuspendedEdits();
+            return new State(
+                    context.index(),
+                    context.range(),
+                    counters,
+                    entries.active(),
+                    last != null && areTheSame ? last.suspended() : entries.suspended());
+        });
         return lastRead;
     }
 
     private void watch(State state) {
         Map<Long, Watch> current = new HashMap<>();
-        for (Entry entry : state.unfinished()) {
-            Watch watch = watches.getOrDefault(entry.getSequence(), new Watch(now()));
-            watch.see(Duration.ofMillis(entry.getAgeMillis()), now());
-            current.put(entry.getSequence(), watch);
+        for (Unfinished invocation : state.active()) {
+            Watch watch = watches.getOrDefault(invocation.sequence(), new Watch(now()));
+            watch.see(invocation.age(), now());
+            watch.seeIntents(invocation.intents(), now());
+            current.put(invocation.sequence(), watch);
         }
         watches = current;
     }
 
-    private void consider(Entry entry, Duration limit) {
-        Watch watch = Objects.requireNonNull(watches.get(entry.getSequence()));
-        if (watch.isBeingHandled) {
+    private void consider(Unfinished invocation, Counters counters, Duration limit) {
+        Watch watch = Objects.requireNonNull(watches.get(invocation.sequence()));
+        if (watch.isBeingHandled
+                || (watch.age().compareTo(QUIET) < 0 && invocation.closing().isEmpty())) {
             return;
         }
-        var number = InvocationNumber.of(entry);
-        int excused = Math.min(entry.getAttempts(), entry.getExcused() + (watch.wasEvicted ? 1 : 0));
-        int attempts = entry.getAttempts() - excused;
-        Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
-        boolean isQuiet = now() - watch.heardAt >= quiet.toNanos();
+        // Its last write must be settled before it can be replayed or failed, so both would only wait for that shard.
+        Status lastWrite = watch.hasJustIntended() ? Status.ANSWERING : statusOf(invocation.lastWrite());
+        Status obstacle = statusOf(invocation.blockedAt());
+        if (lastWrite == Status.DOWN) {
+            handle(watch, invocation, () -> suspend(invocation, invocation.lastWrite()));
+        } else if (obstacle == Status.DOWN && invocation.isBlockedBetweenWrites() && Ledger.maySuspendMore(counters)) {
+            handle(watch, invocation, () -> suspend(invocation, invocation.blockedAt()));
+        } else if (lastWrite == Status.ANSWERING) {
+            retryOrGiveUp(invocation, watch, obstacle == Status.ANSWERING, limit);
+        }
+    }
 
-        if (entry.hasClosing()) {
+    private Status statusOf(Optional<KeyHash> needed) {
+        return needed.map(node.breaker()::probe).orElse(Status.ANSWERING);
+    }
+
+    private void retryOrGiveUp(Unfinished invocation, Watch watch, boolean isUnblocked, Duration limit) {
+        int excused = Math.min(invocation.attempts(), invocation.excused() + (watch.wasEvicted ? 1 : 0));
+        int attempts = invocation.attempts() - excused;
+        Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
+        boolean needsAttempt = isUnblocked && now() - watch.heardAt >= quiet.toNanos();
+
+        if (invocation.closing().isPresent()) {
             handle(
                     watch,
-                    entry,
-                    () -> node.closing().giveUp(number, entry.getClosing()).ifPresent(node.announce()));
+                    invocation,
+                    () -> close(invocation, invocation.closing().orElseThrow()));
         } else if (watch.age().compareTo(limit) >= 0) {
-            String why = "it could not be finished within " + limit.toSeconds()
-                    + " s: an object that it reads is unreachable, or the cluster is overloaded";
-            handle(watch, entry, () -> giveUp(number, entry, "timed_out", why));
-        } else if (isQuiet && attempts >= MAX_ATTEMPTS) {
+            String why = "it could not be finished within " + limit.toSeconds() + " s: "
+                    + invocation
+                            .blocked()
+                            .map(blocked -> "the shard of " + blocked.getName() + " was unavailable")
+                            .orElse("an object that it reads is unreachable, or the cluster is overloaded");
+            handle(watch, invocation, () -> giveUp(invocation, "timed_out", why));
+        } else if (needsAttempt && attempts >= MAX_ATTEMPTS) {
             String why =
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
-            handle(watch, entry, () -> giveUp(number, entry, "too_many_attempts", why));
-        } else if (isQuiet && node.runner().admitRetry()) {
+            handle(watch, invocation, () -> giveUp(invocation, "too_many_attempts", why));
+        } else if (needsAttempt && node.runner().admitRetry(invocation.code(), invocation.replayCpu())) {
             watch.wasEvicted = false;
-            handle(watch, entry, () -> retry(number, entry, excused));
+            handle(watch, invocation, () -> retry(invocation, excused));
         }
     }
 
@@ -186,36 +241,60 @@ public final class Recovery {
                 List.of(LEAST_TIME_LIMIT, TIME_LIMIT.minus(node.runner().lag().multipliedBy(LAGS_TO_CLOSE))));
     }
 
-    private void retry(InvocationNumber number, Entry entry, int excused) throws HomeUnreachable {
-        Verdict verdict = node.homes().retry(number, entry.getAttempts() + 1, excused);
+    private void retry(Unfinished invocation, int excused) throws HomeUnreachable {
+        Verdict verdict = node.homes().retry(invocation.number(), invocation.attempts() + 1, excused);
         if (verdict.getGranted()) {
-            log.info("Its attempt went quiet; starting attempt {}", entry.getAttempts() + 1);
+            log.info("Its attempt went quiet; starting attempt {}", invocation.attempts() + 1);
             node.runner().start(verdict);
         }
     }
 
-    /** An invocation that waits for a shard that it writes is owed its time from when that shard is back. */
-    private void giveUp(InvocationNumber number, Entry entry, String code, String why) throws HomeUnreachable {
-        if (node.closing().wouldStall(entry)) {
-            log.info("Its time starts again, since the shard that it writes cannot be reached");
-            node.homes().reprieve(number);
+    private void suspend(Unfinished invocation, Optional<KeyHash> until) throws HomeUnreachable {
+        var suspend = Command.Suspend.newBuilder()
+                .setSequence(invocation.sequence())
+                .setAttempts(invocation.attempts())
+                .setIntents(invocation.intents())
+                .setKeyHash(until.orElseThrow().value())
+                .setCouldFailInstead(!until.equals(invocation.lastWrite()));
+        if (node.homes().suspend(invocation.number(), suspend.build())) {
+            log.info("It is suspended until the shard that it writes is back");
+        }
+    }
+
+    private void resumeThoseWhoseShardAnswers(Map<Long, KeyHash> suspended) {
+        if (isResuming) {
             return;
         }
+        List<Long> sequences = suspended.entrySet().stream()
+                .filter(waiting -> node.breaker().probe(waiting.getValue()) == Status.ANSWERING)
+                .map(Map.Entry::getKey)
+                .limit(MAX_IN_ONE_COMMAND)
+                .toList();
+        if (!sequences.isEmpty()) {
+            isResuming = true;
+            spawn(() -> node.homes().resume(home, sequences), () -> isResuming = false);
+        }
+    }
+
+    private void giveUp(Unfinished invocation, String code, String why) throws HomeUnreachable {
         log.warn("Giving up: {}", why);
-        Fault fault = Fault.newBuilder().setCode(code).setMessage(why).build();
-        node.closing().giveUp(number, fault).ifPresent(node.announce());
+        close(invocation, Fault.newBuilder().setCode(code).setMessage(why).build());
+    }
+
+    private void close(Unfinished invocation, Fault fault) throws HomeUnreachable {
+        node.closing().giveUp(invocation.number(), fault).ifPresent(node.announce());
     }
 
     private void commitAges() {
         Map<Long, Long> ages = new TreeMap<>();
         watches.forEach((sequence, watch) -> {
-            if (watch.unlogged().compareTo(AGE_STEP) >= 0 && ages.size() < MAX_AGED_AT_ONCE) {
+            if (watch.unlogged().compareTo(AGE_STEP) >= 0 && ages.size() < MAX_IN_ONE_COMMAND) {
                 ages.put(sequence, watch.age().toMillis());
             }
         });
         if (!ages.isEmpty() && now() - agedAt >= AGE_STEP.toNanos()) {
             agedAt = now();
-            spawn(() -> node.homes().age(home, ages));
+            spawn(() -> node.homes().age(home, ages), () -> {});
         }
     }
 
@@ -228,34 +307,41 @@ public final class Recovery {
                 && now() - periodSeenAt >= node.homes().retention().period().toNanos()) {
             periodSeenAt = now();
             long next = period + 1;
-            spawn(() -> {
-                while (node.homes().expire(home, next)) {
-                    log.debug("Home {} has more expired invocations to drop", home);
-                }
-            });
+            spawn(
+                    () -> {
+                        while (node.homes().expire(home, next)) {
+                            log.debug("Home {} has more expired invocations to drop", home);
+                        }
+                    },
+                    () -> {});
         }
     }
 
-    private void handle(Watch watch, Entry entry, Task task) {
+    private void handle(Watch watch, Unfinished invocation, Task task) {
         watch.isBeingHandled = true;
-        spawn(() -> {
-            try (var _ = logAs(entry.getRequest())) {
-                task.run();
-            } finally {
-                synchronized (this) {
+        spawn(
+                () -> {
+                    try (var _ = logAs(invocation.id())) {
+                        task.run();
+                    }
+                },
+                () -> {
                     watch.isBeingHandled = false;
                     watch.heardAt = now();
-                }
-            }
-        });
+                });
     }
 
-    private void spawn(Task task) {
+    /** @param afterwards runs under this object's lock, whether or not the task succeeded */
+    private void spawn(Task task, Runnable afterwards) {
         node.tasks().execute(() -> {
             try {
                 task.run();
             } catch (HomeUnreachable | StoreException e) {
                 log.debug("Recovery at home {} will try again: {}", home, e.getMessage());
+            } finally {
+                synchronized (this) {
+                    afterwards.run();
+                }
             }
         });
     }
@@ -265,7 +351,7 @@ public final class Recovery {
     }
 
     /** Names the invocation on every line that this thread logs, until it is closed. */
-    public static MDC.MDCCloseable logAs(Request request) {
-        return MDC.putCloseable("invocation", request.getId());
+    public static MDC.MDCCloseable logAs(String id) {
+        return MDC.putCloseable("invocation", id);
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -22,6 +23,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p><b>Why that is safe.</b> An attempt without a number can only read. It gets one only here, and only if home granted
  * this very send, so it began from the accepted record. Acceptance is proposed once, by the gateway, which replies only
  * after that. So a send that was refused, or that joined another, can never be accepted later.
+ *
+ * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
+ * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused.
  */
 public final class Send {
     private final Homes homes;
@@ -30,9 +34,10 @@ public final class Send {
     private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
+    private volatile Optional<Blocked> obstacle = Optional.empty();
+
     public Send(Homes homes, Request request) {
         this.homes = homes;
-
         this.request = request;
     }
 
@@ -56,6 +61,16 @@ public final class Send {
             // The client is told. If the send was accepted after all, its home will start it again.
         }
         return Acceptance.getDefaultInstance();
+    }
+
+    /** Makes sure that it is never accepted, unless that has been proposed already. */
+    public void withdraw(Blocked blocked) {
+        propose(FirstStep.newBuilder().setBlocked(blocked).build());
+    }
+
+    /** Why it was withdrawn. Its verdict then holds an entry only if another send of the id was accepted. */
+    public Optional<Blocked> obstacle() {
+        return obstacle;
     }
 
     /** Has it accepted before any attempt. Returns the verdict to start one from, if that is for this node to do. */
@@ -111,11 +126,18 @@ public final class Send {
             return false;
         }
         try {
-            verdict.complete(homes.accept(request, first));
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : homes.accept(request, first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
         return true;
+    }
+
+    private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {
+        obstacle = Optional.of(blocked);
+        Verdict.Builder denied = Verdict.newBuilder();
+        homes.find(request.getId()).ifPresent(denied::setEntry);
+        return denied.build();
     }
 
     private static boolean isRunnable(Verdict verdict) {

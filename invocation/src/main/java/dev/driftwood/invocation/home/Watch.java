@@ -16,6 +16,8 @@ final class Watch {
     private static final long MAX_UNLOGGED_IN_AN_OUTAGE_NANOS =
             Duration.ofSeconds(8).toNanos();
 
+    private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
+
     long heardAt;
     boolean isBeingHandled;
     boolean wasEvicted;
@@ -24,21 +26,34 @@ final class Watch {
     private long ageNanos;
     private long loggedNanos;
     private long loggedAt;
+    private int intents = -1;
+    private long intendedAt;
 
     Watch(long now) {
         heardAt = now;
         seenAt = now;
         loggedAt = now;
+        intendedAt = now - RECENT_NANOS;
+    }
+
+    void seeIntents(int count, long now) {
+        intendedAt = intents >= 0 && count > intents ? now : intendedAt;
+        intents = count;
+    }
+
+    /** Whether its last intent is so new that the write has had no time to stall. */
+    boolean hasJustIntended() {
+        return seenAt - intendedAt < RECENT_NANOS;
     }
 
     void see(Duration logged, long now) {
-        boolean isReprieved = logged.toNanos() < loggedNanos;
+        boolean isResumed = logged.toNanos() < loggedNanos;
         if (logged.toNanos() != loggedNanos) {
             loggedAt = seenAt;
         }
         loggedNanos = logged.toNanos();
         long lead = now - loggedAt > OUTAGE_NANOS ? MAX_UNLOGGED_IN_AN_OUTAGE_NANOS : MAX_UNLOGGED_NANOS;
-        long timed = isReprieved ? 0 : ageNanos + (now - seenAt);
+        long timed = isResumed ? 0 : ageNanos + (now - seenAt);
         ageNanos = Math.clamp(timed, loggedNanos, loggedNanos + lead);
         seenAt = now;
     }

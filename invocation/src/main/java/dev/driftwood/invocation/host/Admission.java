@@ -57,8 +57,21 @@ public final class Admission {
         int count();
     }
 
+    /** What the last few invocations of a function did. */
+    private record Usual(double writes, double cpuMicros) {
+        static final Usual UNKNOWN = new Usual(0, 0);
+        private static final int INVOCATIONS_REMEMBERED = 8;
+
+        Usual after(Usual last) {
+            return new Usual(
+                    writes + (last.writes - writes) / INVOCATIONS_REMEMBERED,
+                    cpuMicros + (last.cpuMicros - cpuMicros) / INVOCATIONS_REMEMBERED);
+        }
+    }
+
     private final Cores cores;
     private final Turnstile turnstile;
+    private final RetryBudget retries;
     private final Demand demand;
     private final Habits habits;
     private final BooleanSupplier hasMemory;
@@ -68,7 +81,7 @@ public final class Admission {
     /** Hashes of ids. A collision only puts an invocation in the wrong line. */
     private final AtomicIntegerArray turnedAway = new AtomicIntegerArray(REFUSALS_REMEMBERED);
 
-    private final Cache<String, Double> usualWrites = Caffeine.newBuilder()
+    private final Cache<String, Usual> usual = Caffeine.newBuilder()
             .maximumSize(MAX_FUNCTIONS)
             .executor(Runnable::run)
             .build();
@@ -90,6 +103,7 @@ public final class Admission {
             MeterRegistry metrics) {
         this.cores = cores;
         this.turnstile = turnstile;
+        retries = new RetryBudget(cores.count(), nanoTime);
         this.demand = demand;
         this.habits = habits;
         this.hasMemory = hasMemory;
@@ -103,12 +117,12 @@ public final class Admission {
     }
 
     public void learnFrom(Entry ended) {
-        usualWrites
-                .asMap()
-                .merge(
-                        ended.getRequest().getCode().getHash(),
-                        (double) ended.getWritesCount(),
-                        (usual, last) -> usual + (last - usual) / 8);
+        var last = new Usual(ended.getWritesCount(), (double) ended.getEnding().getCpuMicros());
+        usual.asMap().merge(ended.getRequest().getCode().getHash(), last, Usual::after);
+    }
+
+    private Usual usualOf(String code) {
+        return Objects.requireNonNullElse(usual.getIfPresent(code), Usual.UNKNOWN);
     }
 
     /** From now on there is no room. Attempts that are here carry on. */
@@ -121,9 +135,15 @@ public final class Admission {
         return !leaving && cores.waitFor(false).compareTo(FULL_QUEUE) < 0 && hasMemory.getAsBoolean();
     }
 
-    /** Recovery keeps the same pace as new work, and goes first. */
-    boolean admitRetry() {
-        return hasRoom() && turnstile.tryJump(Flow.RESENDS);
+    /**
+     * Retries go ahead of new work, within their {@link RetryBudget}.
+     *
+     * @param replayCpu the least that the attempt is known to cost
+     */
+    public boolean admitRetry(String code, Duration replayCpu) {
+        var cpu = Duration.ofNanos(Math.max(replayCpu.toNanos(), (long) (usualOf(code).cpuMicros() * 1000)));
+        boolean isContended = cores.waitFor(false).compareTo(HEAVIEST_FLOWS_QUEUE) > 0;
+        return hasRoom() && retries.tryTake(cpu, isContended, () -> turnstile.tryJump(Flow.RESENDS));
     }
 
     /** Whether a waiting client's node may ask home for the outcome. This may wait at the turnstile. */
@@ -140,7 +160,7 @@ public final class Admission {
      *
      * @param follows whether it will take over another's work, and so needs only short turns
      */
-    boolean admit(Request request, boolean follows) {
+    public boolean admit(Request request, boolean follows) {
         String code = request.getCode().getHash();
         Demand.Standing flow = demand.standingOf(code, request.getArguments());
         if (!hasRoom()) {
@@ -154,8 +174,7 @@ public final class Admission {
         // Followers read nothing, so no object is hot for them. They must not share a line with the rest of their
         // function.
         String line = follows ? "followers of " + code : flow.name();
-        int writes =
-                Objects.requireNonNullElse(usualWrites.getIfPresent(code), 0.0).intValue();
+        int writes = (int) usualOf(code).writes();
         boolean writesInTime =
                 lag().multipliedBy((long) writes * LAGS_IN_A_WRITE).compareTo(LONGEST_WRITING) < 0;
         return (writesInTime && passes(request.getId(), Flow.invocations(line, writes))) || refuse("pace");

@@ -81,8 +81,8 @@ public final class Host implements Recovery.Runner {
     }
 
     @Override
-    public boolean admitRetry() {
-        return admission.admitRetry();
+    public boolean admitRetry(String code, Duration replayCpu) {
+        return admission.admitRetry(code, replayCpu);
     }
 
     @Override
@@ -134,7 +134,7 @@ public final class Host implements Recovery.Runner {
         Attempt attempt = visit.attempt();
         reports.add(visit);
         Thread.startVirtualThread(() -> {
-            var _ = Recovery.logAs(attempt.request());
+            var _ = Recovery.logAs(attempt.id());
             try (Lodger lodger = visit.lodger()) {
                 LoadedFunction function = modules.load(attempt.request().getCode());
                 handler.run(attempt, lodger.park(first.of(function), function)).ifPresent(announce);

@@ -43,6 +43,14 @@ public final class LocalHomes {
         recoveries = current;
     }
 
+    public int suspendedCount() {
+        return groups.replicas().stream()
+                .filter(Replica::isLeader)
+                .map(replica -> recoveries.get(replica.group()))
+                .mapToInt(recovery -> recovery == null ? 0 : recovery.suspendedCount())
+                .sum();
+    }
+
     private Numbers hear(Numbers report) {
         Numbers.Builder over = Numbers.newBuilder();
         for (WireNumber number : report.getNumbersList()) {

@@ -154,7 +154,8 @@ class SharedPrefixTest {
     }
 
     private static Reuse reuseOn(Transport transport) {
-        var store = new StoreEffects(LookUps.thatFirst(_ -> {}), new Budget("reads", 0));
+        var store = new StoreEffects(
+                LookUps.thatFirst(_ -> {}), LookUps.breakerOfOneHealthyShard(), new Budget("reads", 0));
         return new Reuse(true, 1 << 20, transport, store, new SimpleMeterRegistry());
     }
 

@@ -13,7 +13,6 @@ import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
@@ -21,29 +20,11 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ClosingTest {
-    private static final Entry HAS_WRITTEN =
-            Entry.newBuilder().setIntents(1).setOpenKey("test/output").build();
-
-    @Test
-    void anElectionAtTheShardThatItWroteDoesNotEarnAnInvocationItsTimeAgain() {
-        assertThat(withAShardSilentFor(Duration.ofSeconds(3)).wouldStall(HAS_WRITTEN))
-                .isFalse();
-    }
-
-    @Test
-    void aShardThatStaysSilentPastThePromisedAnswerDoes() {
-        Duration left = Duration.ofSeconds(30).minus(Recovery.TIME_LIMIT);
-
-        assertThat(withAShardSilentFor(left).wouldStall(HAS_WRITTEN)).isTrue();
-    }
-
     @Test
     void anInvocationThatItsRevivedHomeNeverSawEndStillEnds() throws HomeUnreachable {
         var homes = new Homes(new OneHome(new Era(0)));
@@ -82,14 +63,6 @@ class ClosingTest {
         assertThat(revived.find("next")).contains(next);
     }
 
-    private static Closing withAShardSilentFor(Duration silence) {
-        return new Closing(new Homes(new Unasked()), LookUps.thatFirst(deadline -> {
-            if (deadline.remaining().compareTo(silence) < 0) {
-                throw new StoreException.Unavailable("it has no leader", null);
-            }
-        }));
-    }
-
     private static final class OneHome implements GroupCalls {
         private final MemoryTable table = new MemoryTable();
         private final Context context;
@@ -106,18 +79,6 @@ class ClosingTest {
         @Override
         public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
             return new HomeMachine().query(query, table, context);
-        }
-    }
-
-    private static final class Unasked implements GroupCalls {
-        @Override
-        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-            throw new AssertionError("a probe changes nothing");
-        }
-
-        @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
-            throw new AssertionError("a probe asks only the store");
         }
     }
 }

@@ -37,7 +37,7 @@ class WatchTest {
     }
 
     @Test
-    void aRestartedReplicaCarriesOnFromTheLogAndAReprieveStartsAgain() {
+    void aRestartedReplicaCarriesOnFromTheLogAndResumingSetsTheAgeBack() {
         watch.see(ofSeconds(21), 0);
         assertThat(watch.age()).isEqualTo(ofSeconds(21));
 

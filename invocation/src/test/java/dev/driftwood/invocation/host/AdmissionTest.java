@@ -25,7 +25,7 @@ class AdmissionTest {
     private Duration lag = Duration.ZERO;
     private Duration ownQueue = Duration.ZERO;
     private final Demand demand = new Demand(() -> now);
-    private final Turnstile turnstile = new Turnstile(2, () -> lag, new SimpleMeterRegistry());
+    private final Turnstile turnstile = new Turnstile(2, () -> lag, System::nanoTime, new SimpleMeterRegistry());
     private final Admission admission = new Admission(
             new TwoCores(), turnstile, demand, new Habits(), () -> true, () -> now, new SimpleMeterRegistry());
 

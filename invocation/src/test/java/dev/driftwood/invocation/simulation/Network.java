@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 
 /** Calls to shards, which are taken to be linearizable. A call may be lost, lose its reply, or land much later. */
 final class Network {
-    static final int SHARDS = 3;
     static final Duration LATEST_ARRIVAL = Duration.ofSeconds(40);
 
     private static final Duration PATIENCE = Duration.ofSeconds(6);
@@ -28,20 +27,21 @@ final class Network {
     private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
     private final Map<KeyHash, ShardId> dealt = new HashMap<>();
     private double lossRate;
+    private long calls;
 
-    Network(Timeline time, Random random) {
+    Network(Timeline time, Random random, int shards) {
         this.time = time;
         this.random = random;
-        long width = Long.divideUnsigned(-1L, SHARDS);
-        for (int i = 0; i < SHARDS; i++) {
+        long width = Long.divideUnsigned(-1L, shards);
+        for (int i = 0; i < shards; i++) {
             long first = Long.MIN_VALUE + i * width;
-            ranges.put(new ShardId(i + 1), new HashRange(first, i + 1 < SHARDS ? first + width - 1 : Long.MAX_VALUE));
+            ranges.put(new ShardId(i + 1), new HashRange(first, i + 1 < shards ? first + width - 1 : Long.MAX_VALUE));
         }
     }
 
     /** Gives the key to a shard whatever its hash, so none may split afterwards. */
     void deal(String key) {
-        dealt.put(KeyHash.of(key), new ShardId(1 + Math.floorMod(key.hashCode(), SHARDS)));
+        dealt.put(KeyHash.of(key), new ShardId(1 + Math.floorMod(key.hashCode(), ranges.size())));
     }
 
     List<ShardId> shards() {
@@ -57,7 +57,7 @@ final class Network {
             return dealt.get(hash);
         }
         return to instanceof KeyHash hash
-                ? shards().stream()
+                ? ranges.keySet().stream()
                         .filter(shard -> rangeOf(shard).contains(hash))
                         .findAny()
                         .orElseThrow()
@@ -85,7 +85,7 @@ final class Network {
     }
 
     <T> T change(Recipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {
-        reach(shard);
+        reach(shard, PATIENCE);
         if (loses()) {
             if (random.nextBoolean()) {
                 time.after(upTo(random.nextBoolean() ? LATEST_ARRIVAL : Duration.ofSeconds(1)), () -> {
@@ -101,15 +101,30 @@ final class Network {
     }
 
     <T> T ask(Recipient shard, Supplier<T> read) throws NotApplied {
-        reach(shard);
+        reach(shard, PATIENCE);
         T result = read.get();
         time.sleep(latency());
         return result;
     }
 
-    private void reach(Recipient shard) throws NotApplied {
+    boolean answers(Recipient shard, Duration patience) {
+        try {
+            reach(shard, patience);
+            return true;
+        } catch (NotApplied _) {
+            return false;
+        }
+    }
+
+    /** How many calls have been made to shards, probes included. */
+    long calls() {
+        return calls;
+    }
+
+    private void reach(Recipient shard, Duration patience) throws NotApplied {
+        calls++;
         time.sleep(latency());
-        long giveUpAt = time.now() + PATIENCE.toNanos();
+        long giveUpAt = time.now() + patience.toNanos();
         while (!isUp(shardOf(shard))) {
             if (time.now() >= giveUpAt) {
                 throw new NotApplied(shard + " has no majority");

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What happened in one run, and the promises that it is held to. */
@@ -62,7 +63,7 @@ final class RunRecord {
         } else if (entry.hasEnding()) {
             invocation.ended = entry;
             invocation.endedAt = time.now();
-            invocation.appliedAtEnd = appliedBy(id);
+            invocation.appliedAtEnd = store.appliedBy(id);
         }
     }
 
@@ -71,17 +72,36 @@ final class RunRecord {
         return invocation != null && invocation.ended != null;
     }
 
-    boolean hasUnfinished() {
-        return invocations.values().stream().anyMatch(invocation -> invocation.ended == null);
+    long unfinishedCount() {
+        return invocations.values().stream()
+                .filter(invocation -> invocation.ended == null)
+                .count();
     }
 
-    /** Returns each invocation's ended entry. */
-    List<Entry> check(long calmSince) {
+    long acceptedAt(Entry entry) {
+        return invocationOf(entry).acceptedAt;
+    }
+
+    long endedAt(Entry entry) {
+        return invocationOf(entry).endedAt;
+    }
+
+    private Invocation invocationOf(Entry entry) {
+        return Objects.requireNonNull(invocations.get(entry.getRequest().getId()));
+    }
+
+    /**
+     * Returns each invocation's ended entry.
+     *
+     * @param calmSince for an ended invocation, the last moment at which a majority that it is owed was missing
+     */
+    List<Entry> check(ToLongFunction<Entry> calmSince) {
         List<Entry> entries = new ArrayList<>();
         invocations.forEach((id, invocation) -> {
             assertThat(invocation.ended).as("an answer: %s ends", id).isNotNull();
             Entry ended = Objects.requireNonNull(invocation.ended);
-            assertThat(Duration.ofNanos(invocation.endedAt - Math.max(calmSince, invocation.acceptedAt)))
+            assertThat(Duration.ofNanos(
+                            invocation.endedAt - Math.max(calmSince.applyAsLong(ended), invocation.acceptedAt)))
                     .as("an answer: %s ends in time", id)
                     .isLessThan(ANSWER_TIME);
             assertThat(refusedSeeds).as("a refused send of %s never runs", id).doesNotContain(invocation.seed);
@@ -95,7 +115,7 @@ final class RunRecord {
     }
 
     private void checkOnce(String id, Invocation invocation, Entry ended) {
-        List<Applied> applied = appliedBy(id);
+        List<Applied> applied = store.appliedBy(id);
         assertThat(applied).as("nothing of %s appears after its end", id).isEqualTo(invocation.appliedAtEnd);
         assertThat(applied).extracting(Applied::text).as("once: %s", id).doesNotHaveDuplicates();
         assertThat(ended.getWritesList().stream().map(write -> write.getKey() + " " + write.getVersion()))
@@ -118,14 +138,8 @@ final class RunRecord {
         });
         assertThat(wrote)
                 .as("%s was told of the writes that applied", id)
-                .isEqualTo(appliedBy(id).stream()
+                .isEqualTo(store.appliedBy(id).stream()
                         .map(write -> write.key() + " " + write.version())
                         .toList());
-    }
-
-    private List<Applied> appliedBy(String id) {
-        return store.applied().stream()
-                .filter(write -> write.text().startsWith(id + " "))
-                .toList();
     }
 }

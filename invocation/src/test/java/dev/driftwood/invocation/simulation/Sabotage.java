@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.simulation;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** Ways to break the protocol on purpose, to show that the simulator notices. */
 enum Sabotage {
     NONE,
@@ -9,9 +12,18 @@ enum Sabotage {
     ANSWER_FROM_AN_OLD_VERSION,
     NEVER_RECOVER,
     LEAVE_APPLIED_WRITES_BEHIND,
-    RAISE_THE_MARK_OF_A_SPLIT_SERIES;
+    RAISE_THE_MARK_OF_A_SPLIT_SERIES,
+    /** No circuit breaker ever opens, so work for a dead shard is accepted, and is tried again and again. */
+    IGNORE_DEAD_SHARDS,
+    /** Invocations are not suspended, so their time runs out while the shard that they write is down. */
+    NEVER_SUSPEND;
 
-    boolean needsSplits() {
-        return this == LEAVE_APPLIED_WRITES_BEHIND || this == RAISE_THE_MARK_OF_A_SPLIT_SERIES;
+    /** The workloads that must each expose it. */
+    Set<Workload> workloads() {
+        return switch (this) {
+            case LEAVE_APPLIED_WRITES_BEHIND, RAISE_THE_MARK_OF_A_SPLIT_SERIES -> EnumSet.of(Workload.SPLITTING);
+            case IGNORE_DEAD_SHARDS, NEVER_SUSPEND -> EnumSet.of(Workload.LONG_OUTAGE);
+            default -> EnumSet.of(Workload.ACCEPTED_FIRST, Workload.STARTED_EARLY, Workload.SPLITTING);
+        };
     }
 }

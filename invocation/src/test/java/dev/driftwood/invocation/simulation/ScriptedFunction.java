@@ -17,17 +17,19 @@ import java.util.SplittableRandom;
  * The worst kind of function for exactly-once: every answer decides what it does next, which key included. It is
  * immutable, so the same value can stand for a continuation and for its shipped copy.
  *
+ * @param keys those that it may open or write
  * @param diary each version that it has opened or written, which it prints at its end
  */
-record ScriptedFunction(String id, long state, int effectsLeft, Effect effect, String diary) implements Continuation {
-    static final List<String> KEYS = List.of("sim/a", "sim/b", "sim/c", "sim/d");
+record ScriptedFunction(String id, List<String> keys, long state, int effectsLeft, Effect effect, String diary)
+        implements Continuation {
+    /** What it says that it has computed for each line of its diary, which is about one and a half turns. */
+    private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(150);
 
     private static final int MAX_EFFECTS = 9;
-    private static final Usage USAGE = new Usage(Duration.ZERO, 0, 0, true);
 
-    static Step start(String id, long seed) {
+    static Step start(String id, List<String> keys, long seed) {
         var random = new SplittableRandom(seed);
-        return next(id, random, random.nextInt(MAX_EFFECTS), "");
+        return next(id, keys, random, random.nextInt(MAX_EFFECTS), "");
     }
 
     @Override
@@ -42,27 +44,29 @@ record ScriptedFunction(String id, long state, int effectsLeft, Effect effect, S
             Effect use = random.nextBoolean()
                     ? new Effect.Read(key, seen, 0, Long.BYTES, Long.BYTES)
                     : new Effect.Write(key, text(id, effectsLeft), new Condition.IfVersion(seen));
-            return yielded(id, random, effectsLeft, use, diary + "opened " + key + " " + seen + "\n");
+            return yielded(id, keys, random, effectsLeft, use, diary + "opened " + key + " " + seen + "\n");
         }
         if (answer instanceof Answer.Written && effect instanceof Effect.Mutation write) {
-            return next(id, random, effectsLeft, diary + "wrote " + write.key() + " " + seen + "\n");
+            return next(id, keys, random, effectsLeft, diary + "wrote " + write.key() + " " + seen + "\n");
         }
-        return next(id, random, effectsLeft, diary);
+        return next(id, keys, random, effectsLeft, diary);
     }
 
-    private static Step next(String id, SplittableRandom random, int effectsLeft, String diary) {
+    private static Step next(String id, List<String> keys, SplittableRandom random, int effectsLeft, String diary) {
         if (effectsLeft <= 0) {
             boolean traps = random.nextInt(10) == 0;
             return new Step.Finished(
-                    traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""), USAGE);
+                    traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""), usageAfter(diary));
         }
-        String key = KEYS.get(random.nextInt(KEYS.size()));
+        String key = keys.get(random.nextInt(keys.size()));
         Effect effect = random.nextBoolean() ? new Effect.Open(key) : new Effect.Append(key, text(id, effectsLeft));
-        return yielded(id, random, effectsLeft, effect, diary);
+        return yielded(id, keys, random, effectsLeft, effect, diary);
     }
 
-    private static Step yielded(String id, SplittableRandom random, int effectsLeft, Effect effect, String diary) {
-        return new Step.Yielded(effect, new ScriptedFunction(id, random.nextLong(), effectsLeft - 1, effect, diary));
+    private static Step yielded(
+            String id, List<String> keys, SplittableRandom random, int effectsLeft, Effect effect, String diary) {
+        return new Step.Yielded(
+                effect, new ScriptedFunction(id, keys, random.nextLong(), effectsLeft - 1, effect, diary));
     }
 
     private static ByteString text(String id, int effectsLeft) {
@@ -91,7 +95,11 @@ record ScriptedFunction(String id, long state, int effectsLeft, Effect effect, S
 
     @Override
     public Usage usage() {
-        return USAGE;
+        return usageAfter(diary);
+    }
+
+    private static Usage usageAfter(String diary) {
+        return new Usage(CPU_FOR_EACH_LINE.multipliedBy(diary.lines().count()), 0, 0, true);
     }
 
     @Override

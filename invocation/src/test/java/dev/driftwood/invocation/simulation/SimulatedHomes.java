@@ -63,6 +63,9 @@ final class SimulatedHomes implements GroupCalls {
     private ByteString apply(GroupId group, ByteString command) {
         applied.merge(group, 1L, Long::sum);
         try {
+            if (sabotage == Sabotage.NEVER_SUSPEND && Command.parseFrom(command).hasSuspend()) {
+                return ByteString.EMPTY;
+            }
             Verdict verdict = Verdict.parseFrom(machine.apply(command, table(group), context(group)));
             if (verdict.hasEntry()) {
                 committed.accept(verdict.getEntry());
@@ -94,6 +97,11 @@ final class SimulatedHomes implements GroupCalls {
     /** What a replica would show now. It may be kept, to stand for one that lags. */
     Replica snapshot(ShardId shard, boolean leads) {
         return new Snapshot(shard, leads, context(shard), table(shard).copy());
+    }
+
+    /** A replica that never lags, which spares a long run from copying its tables. */
+    Replica live(ShardId shard, boolean leads) {
+        return new Snapshot(shard, leads, context(shard), table(shard));
     }
 
     private record Snapshot(GroupId group, boolean isLeader, Context context, MemoryTable table) implements Replica {

@@ -3,9 +3,12 @@ package dev.driftwood.invocation.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -14,28 +17,35 @@ import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.host.Admission;
+import dev.driftwood.invocation.placement.Demand;
+import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.placement.Place;
 import dev.driftwood.invocation.wire.Acceptance;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** One life of a node: the real effect handler and recovery, on simulated time, with placement left to chance. */
+/** One life of a node: the real admission, effect handler and recovery, on simulated time, with placement left to chance. */
 final class SimulatedNode implements Recovery.Runner {
     private static final Duration NAP = Duration.ofMillis(100);
     private static final int MAX_NAPS = 70;
@@ -44,18 +54,32 @@ final class SimulatedNode implements Recovery.Runner {
 
     private final Journey.Stop here = new Journey.Stop("node", new Habits());
     private final Simulation world;
+    private final SimulatedCores cores;
+    private final Demand demand;
+    private final Admission admission;
+    private final ShardCircuitBreaker breaker;
+    private final BlockedSends blockedSends;
     private final Homes homes;
     private final EffectHandler handler;
     private final Recovery.Surroundings surroundings;
     private final Map<ShardId, Recovery> recoveries = new HashMap<>();
     private final Map<Long, Send> sends = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
+    private long turns;
 
     SimulatedNode(Simulation world) {
         this.world = world;
+        Executor tasks = task -> world.time.spawn(life, task);
+        var meters = new CompositeMeterRegistry();
+        var turnstile = new Turnstile(SimulatedCores.COUNT, this::lag, world.time::now, meters);
+        cores = new SimulatedCores(world.time);
+        demand = new Demand(world.time::now);
+        admission = new Admission(cores, turnstile, demand, new Habits(), () -> true, world.time::now, meters);
+        breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::now);
+        blockedSends = new BlockedSends(breaker);
         homes = new Homes(world.homes);
         var closing = new Closing(homes, world.store);
-        var store = new StoreEffects(world.store, new Budget("reads", 1 << 20));
+        var store = new StoreEffects(world.store, breaker, new Budget("reads", 1 << 20));
         handler = new EffectHandler(
                 this::choose,
                 this::ship,
@@ -63,37 +87,65 @@ final class SimulatedNode implements Recovery.Runner {
                 store,
                 new Steps(homes, this::claim, closing),
                 (_, _, _) -> {});
-        surroundings = new Recovery.Surroundings(
-                homes, closing, this, _ -> {}, task -> world.time.spawn(life, task), world.time::now);
+        surroundings = new Recovery.Surroundings(homes, closing, breaker, this, _ -> {}, tasks, world.time::now);
     }
 
     boolean isAwake() {
         return !life.killed && life.pausedUntil <= world.time.now();
     }
 
-    /** If it starts before it is accepted, its gateway's patience is left to chance. */
-    void send(Request request) {
-        var send = new Send(homes, request);
-        sends.put(request.getSeed(), send);
+    boolean hasAttempts() {
+        return !attempts.isEmpty();
+    }
+
+    void tick() {
+        demand.fade();
+        breaker.tick();
+    }
+
+    void spend(Duration cpu) {
+        var leg = new Forecast(0, cpu.toNanos());
+        demand.placed("", "sim/" + turns++, leg, cores.waitFor(false).toNanos());
+        cores.spend(cpu);
+    }
+
+    /** @param ifRefused runs if the client is told that this send will never run */
+    void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            try {
-                if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
-                    send.acceptFirst().ifPresent(this::start);
-                } else {
-                    begin(Attempt.beginEarly(request, here));
-                    world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
-                    send.acceptForAnotherAttempt().ifPresent(this::start);
-                    awaitHome(send);
-                    if (!send.isAwaitingHome()) {
-                        var _ = send.verdict();
-                    }
-                }
-            } catch (HomeUnreachable e) {
-                if (!e.mayApply()) {
-                    world.record.refused(request);
-                }
+            var send = new Send(homes, request);
+            sends.put(request.getSeed(), send);
+            if (isRefused(send)) {
+                world.record.refused(request);
+                ifRefused.run();
             }
         });
+    }
+
+    /** If it starts before it is accepted, its gateway's patience is left to chance. */
+    private boolean isRefused(Send send) {
+        Request request = send.request();
+        KeyHash home = KeyHash.of(request.getId());
+        Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
+        if (breaker.isOpen(home) || (knownObstacle.isEmpty() && !admission.admit(request, false))) {
+            return true;
+        }
+        try {
+            if (knownObstacle.isPresent()) {
+                send.withdraw(knownObstacle.get());
+            } else if (world.workload == Workload.ACCEPTED_FIRST || world.random.nextBoolean()) {
+                send.acceptFirst().ifPresent(this::start);
+            } else {
+                begin(Attempt.beginEarly(request, here));
+                world.time.sleep(world.network.upTo(Duration.ofSeconds(2)));
+                send.acceptForAnotherAttempt().ifPresent(this::start);
+                awaitHome(send);
+            }
+            send.obstacle().ifPresent(obstacle -> blockedSends.remember(request, obstacle));
+            return !send.isAwaitingHome() && !send.verdict().hasEntry();
+        } catch (HomeUnreachable e) {
+            var _ = breaker.probe(home);
+            return !e.mayApply();
+        }
     }
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
@@ -151,8 +203,8 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     @Override
-    public boolean admitRetry() {
-        return true;
+    public boolean admitRetry(String code, Duration replayCpu) {
+        return admission.admitRetry(code, replayCpu);
     }
 
     @Override
@@ -161,22 +213,21 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     private void begin(Attempt attempt) {
-        long seed = attempt.request().getSeed();
-        run(
-                attempt,
-                ScriptedFunction.start(attempt.id(), world.isErratic(attempt.id()) ? world.random.nextLong() : seed));
+        Request request = attempt.request();
+        List<String> keys = List.of(request.getArguments().split(" "));
+        run(attempt, ScriptedFunction.start(attempt.id(), keys, world.seedOfRun(request)));
     }
 
     private void run(Attempt attempt, Step step) {
         attempts.add(attempt);
         world.time.spawn(life, () -> {
-            var _ = handler.run(attempt, step);
+            handler.run(attempt, step).ifPresent(admission::learnFrom);
             attempts.remove(attempt);
         });
     }
 
     private Place choose(Effect effect, Continuation rest, Journey journey) {
-        var node = new NodeId("node", world.random.nextInt(Simulation.NODES));
+        var node = new NodeId("node", world.random.nextInt(world.nodes.length));
         return world.random.nextBoolean() && journey.mayGoTo(node) ? new Place.At(node) : Place.HERE;
     }
 
@@ -192,12 +243,33 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     private Step compute(Attempt attempt, Supplier<Step> guest) {
-        world.mayCrash(this);
-        world.time.sleep(world.network.upTo(Duration.ofMillis(300)));
+        world.compute(this);
         return guest.get();
     }
 
     private Recovery recovery(ShardId home) {
         return recoveries.computeIfAbsent(home, _ -> new Recovery(home, surroundings));
+    }
+
+    private final class Shards implements ShardCircuitBreaker.Shards {
+        @Override
+        public ShardId shardFor(KeyHash key) {
+            return world.network.shardOf(key);
+        }
+
+        @Override
+        public List<KeyHash> oneKeyOfEach() {
+            throw new AssertionError("no simulated function lists");
+        }
+
+        @Override
+        public boolean looksDown(ShardId shard) {
+            return world.looksDown(shard);
+        }
+
+        @Override
+        public boolean answers(KeyHash key, Duration patience) {
+            return world.sabotage == Sabotage.IGNORE_DEAD_SHARDS || world.network.answers(key, patience);
+        }
     }
 }

@@ -35,15 +35,15 @@ final class SimulatedStore implements ObjectCalls {
     private final Map<ShardId, MemoryTable> memories = new HashMap<>();
     private final Map<String, Long> versions = new HashMap<>();
     private final Map<String, Long> oldestKept = new HashMap<>();
-    private final List<Applied> applied = new ArrayList<>();
+    private final Map<String, List<Applied>> applied = new HashMap<>();
 
     SimulatedStore(Network network, Sabotage sabotage) {
         this.network = network;
         this.sabotage = sabotage;
     }
 
-    List<Applied> applied() {
-        return applied;
+    List<Applied> appliedBy(String id) {
+        return List.copyOf(applied.getOrDefault(id, List.of()));
     }
 
     Map<String, Long> versions() {
@@ -109,7 +109,9 @@ final class SimulatedStore implements ObjectCalls {
             bytes = ((Mutation.Append) mutation).bytes();
         }
         long version = overwrite(key);
-        applied.add(new Applied(key, version, bytes.toStringUtf8()));
+        String text = bytes.toStringUtf8();
+        applied.computeIfAbsent(text.substring(0, text.indexOf(' ')), _ -> new ArrayList<>())
+                .add(new Applied(key, version, text));
         return new WriteResult.Written(version, Long.BYTES, "");
     }
 

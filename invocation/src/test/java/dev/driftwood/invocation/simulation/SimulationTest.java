@@ -1,15 +1,25 @@
 package dev.driftwood.invocation.simulation;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.invocation.wire.Entry;
-import java.util.EnumSet;
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -22,13 +32,11 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void everyPromiseHoldsWhateverFails(Workload workload) {
-        long seeds = workload == Workload.SPLITTING ? Math.ceilDiv(SEEDS, 4) : SEEDS;
-        Map<String, Long> endings = LongStream.range(FIRST, FIRST + seeds)
-                .parallel()
-                .boxed()
-                .flatMap(seed -> run(seed, workload, Sabotage.NONE).stream())
-                .collect(groupingBy(SimulationTest::classify, counting()));
-        System.out.println(endings);
+        long seeds =
+                workload == Workload.SPLITTING || workload == Workload.LONG_OUTAGE ? Math.ceilDiv(SEEDS, 4) : SEEDS;
+        Map<String, Long> endings = new ConcurrentHashMap<>();
+        runAll(FIRST, seeds, workload, Sabotage.NONE, entry -> endings.merge(classify(entry), 1L, Long::sum));
+        System.out.println(workload + ": " + new TreeMap<>(endings));
 
         if (seeds >= USUAL_SEEDS) {
             assertThat(endings)
@@ -47,30 +55,64 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void aSeedRepeatsItsRun(Workload workload) {
-        for (long seed = 0; seed < 20; seed++) {
+        var seeds = new AtomicLong();
+        onVirtualThreads(20, () -> {
+            long seed = seeds.getAndIncrement();
             assertThat(run(seed, workload, Sabotage.NONE))
                     .extracting(Entry::getWritesList)
                     .isEqualTo(run(seed, workload, Sabotage.NONE).stream()
                             .map(Entry::getWritesList)
                             .toList());
-        }
+        });
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void aBrokenProtocolIsCaught(Sabotage sabotage) {
-        for (Workload workload :
-                sabotage.needsSplits() ? EnumSet.of(Workload.SPLITTING) : EnumSet.allOf(Workload.class)) {
-            assertThatThrownBy(() -> LongStream.range(0, USUAL_SEEDS).forEach(seed -> run(seed, workload, sabotage)))
+        for (Workload workload : sabotage.workloads()) {
+            assertThatThrownBy(() -> runAll(0, USUAL_SEEDS, workload, sabotage, _ -> {}))
                     .isInstanceOf(AssertionError.class)
                     .hasMessageStartingWith("seed ")
                     .satisfies(caught -> System.out.println(sabotage + ": " + caught.getMessage()));
         }
     }
 
+    @Test
+    void aShardThatIsDownForAnHourDisturbsNoOtherCall() {
+        var hour = new LongOutage(FIRST, Sabotage.NONE, Duration.ofHours(1));
+        onVirtualThreads(1, () -> assertThat(hour.run()).hasSizeGreaterThan(10_000));
+    }
+
+    /** Stops at the first seed that fails. */
+    private static void runAll(long first, long seeds, Workload workload, Sabotage sabotage, Consumer<Entry> ended) {
+        var next = new AtomicLong(first);
+        Runnable driver = () -> {
+            try {
+                for (long seed; (seed = next.getAndIncrement()) < first + seeds; ) {
+                    run(seed, workload, sabotage).forEach(ended);
+                }
+            } finally {
+                next.set(first + seeds);
+            }
+        };
+        onVirtualThreads(2 * Runtime.getRuntime().availableProcessors(), driver);
+    }
+
+    /** A run switches threads at every event, which is many times faster if its driver is a virtual thread too. */
+    private static void onVirtualThreads(int count, Runnable driver) {
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(driver, threads))
+                            .limit(count)
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof AssertionError broken ? broken : new AssertionError(e.getCause());
+        }
+    }
+
     private static List<Entry> run(long seed, Workload workload, Sabotage sabotage) {
         try {
-            return new Simulation(seed, workload, sabotage).run();
+            return Simulation.of(seed, workload, sabotage).run();
         } catch (AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }

@@ -1,11 +1,13 @@
 package dev.driftwood.invocation.simulation;
 
-/** What a storm is aimed at. Something new gets a workload of its own, so that each seed goes on meaning the same run. */
+/** What a run is aimed at. Something new gets a workload of its own, so that each seed goes on meaning the same run. */
 enum Workload {
     /** Every send is accepted before it starts, and keys are dealt to fixed shards by their names. */
     ACCEPTED_FIRST,
     /** Half of the sends start first, and shards are ranges of hashes. */
     STARTED_EARLY,
     /** The same, while shards split. */
-    SPLITTING
+    SPLITTING,
+    /** A steady load, and shards that lose their majority for much longer than the promised 30 seconds. */
+    LONG_OUTAGE
 }

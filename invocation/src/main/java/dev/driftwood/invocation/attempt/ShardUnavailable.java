@@ -1,0 +1,22 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.wire.Blocked;
+
+/** An effect needs a shard that is known to be unavailable, so no attempt can get past it for now. */
+final class ShardUnavailable extends RuntimeException {
+    private final Blocked blocked;
+
+    ShardUnavailable(String name, KeyHash key, boolean isWrite) {
+        super(null, null, false, false);
+        blocked = Blocked.newBuilder()
+                .setName(name)
+                .setKeyHash(key.value())
+                .setIsWrite(isWrite)
+                .build();
+    }
+
+    Blocked blocked() {
+        return blocked;
+    }
+}

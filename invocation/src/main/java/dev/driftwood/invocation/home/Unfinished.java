@@ -1,0 +1,60 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * What {@link Recovery} keeps in memory of an unfinished invocation. The arguments and the history stay on disk.
+ *
+ * @param code the hash of its function's module
+ * @param lastWrite the key of its last intent, which may be unsettled
+ */
+record Unfinished(
+        InvocationNumber number,
+        String id,
+        String code,
+        int attempts,
+        int excused,
+        int intents,
+        Duration age,
+        Optional<KeyHash> lastWrite,
+        Optional<Blocked> blocked,
+        Optional<Fault> closing) {
+
+    static Unfinished of(Entry entry) {
+        return new Unfinished(
+                InvocationNumber.of(entry),
+                entry.getRequest().getId(),
+                entry.getRequest().getCode().getHash(),
+                entry.getAttempts(),
+                entry.getExcused(),
+                entry.getIntents(),
+                Duration.ofMillis(entry.getAgeMillis()),
+                entry.getIntents() > 0 ? Optional.of(KeyHash.of(entry.getOpenKey())) : Optional.empty(),
+                entry.hasBlocked() ? Optional.of(entry.getBlocked()) : Optional.empty(),
+                entry.hasClosing() ? Optional.of(entry.getClosing()) : Optional.empty());
+    }
+
+    long sequence() {
+        return number.sequence();
+    }
+
+    /** The key at which its last attempt stopped. */
+    Optional<KeyHash> blockedAt() {
+        return blocked.map(at -> new KeyHash(at.getKeyHash()));
+    }
+
+    /** What it had computed when it was blocked, and would compute again. */
+    Duration replayCpu() {
+        return Duration.ofNanos(blocked.map(Blocked::getCpuMicros).orElse(0L) * 1000);
+    }
+
+    /** Whether it has begun to write, and has another write to make at {@link #blockedAt}. */
+    boolean isBlockedBetweenWrites() {
+        return intents > 0 && blocked.filter(Blocked::getIsWrite).isPresent();
+    }
+}

@@ -1,0 +1,41 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.liveness.Liveness;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.home.Homes;
+import java.time.Duration;
+import java.util.List;
+
+/** What the circuit breaker needs to know, from this node's copy of the map and its opinion of its peers. */
+public record MappedShards(MapCache maps, Liveness liveness, Homes homes) implements ShardCircuitBreaker.Shards {
+    @Override
+    public ShardId shardFor(KeyHash key) {
+        return maps.current().shardFor(key);
+    }
+
+    @Override
+    public List<KeyHash> oneKeyOfEach() {
+        return maps.current().shards().stream()
+                .map(shard -> new KeyHash(shard.firstHash()))
+                .toList();
+    }
+
+    @Override
+    public boolean looksDown(ShardId shard) {
+        List<NodeId> holders = maps.current().holders(shard);
+        int usable = 0;
+        for (NodeId holder : holders) {
+            usable += liveness.isSuspect(holder) || liveness.isSwamped(holder) ? 0 : 1;
+        }
+        return usable <= holders.size() / 2;
+    }
+
+    @Override
+    public boolean answers(KeyHash key, Duration patience) {
+        return homes.answers(key, patience);
+    }
+}

@@ -1,0 +1,192 @@
+package dev.driftwood.invocation.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Entry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A steady load on a cluster in which one or two shards lose their majority for a long time. Clients repeat what is
+ * refused. Besides the promises, it checks progress: calls that need no dead shard are served, waiting costs only the
+ * probes, what has written is finished when its shard returns, and the cluster then falls idle.
+ */
+final class LongOutage extends Simulation {
+    private static final int NODES = 4;
+    private static final int SHARDS = 8;
+    private static final List<String> KEYS =
+            IntStream.range(0, 24).mapToObj(i -> "sim/" + i).toList();
+
+    /** With about five turns in a function, these keep the cores a little under half busy. */
+    private static final Duration TURN = Duration.ofMillis(100);
+
+    private static final Duration MEAN_GAP = Duration.ofMillis(150);
+
+    private static final Duration BEGINNING = Duration.ofSeconds(3);
+    private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(10);
+    private static final Duration ON_TIME = Duration.ofSeconds(5);
+    private static final Duration ANSWER_TIME = Duration.ofSeconds(30);
+    private static final Duration IDLE_SPELL = Duration.ofSeconds(10);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(2);
+    private static final int MOST_UNFINISHED = 250;
+
+    /** @param needs the shards of its home and of its keys */
+    private record Call(long sentAt, Set<ShardId> needs) {}
+
+    private final Map<String, Call> calls = new HashMap<>();
+    private final Set<ShardId> dead = new HashSet<>();
+    private final boolean holdersAreSuspected;
+    private final long healsAt;
+    private final long loadEndsAt;
+
+    LongOutage(long seed, Sabotage sabotage) {
+        this(seed, sabotage, Duration.ofSeconds(20 + Math.floorMod(seed, 70)));
+    }
+
+    LongOutage(long seed, Sabotage sabotage, Duration outage) {
+        super(seed, Workload.LONG_OUTAGE, sabotage, NODES, SHARDS);
+        holdersAreSuspected = random.nextInt(4) > 0;
+        healsAt = BEGINNING.plus(outage).toNanos();
+        long quietlyDown = ANSWER_TIME.plus(IDLE_SPELL).toNanos();
+        boolean pausesFirst = outage.toNanos() > quietlyDown + 2 * TIME_TO_NOTICE.toNanos() && random.nextBoolean();
+        loadEndsAt = pausesFirst ? healsAt - quietlyDown : healsAt + TIME_TO_NOTICE.toNanos();
+        random.ints(1 + random.nextInt(2), 1, SHARDS + 1).forEach(shard -> dead.add(new ShardId(shard)));
+    }
+
+    @Override
+    List<Entry> run() {
+        Arrays.setAll(nodes, _ -> new SimulatedNode(this));
+        KEYS.forEach(store::overwrite);
+        time.after(BEGINNING, () -> dead.forEach(shard -> network.takeDown(shard, until(healsAt))));
+        time.after(
+                until(healsAt),
+                () -> assertThat(record.unfinishedCount())
+                        .as("bounded: what waits for a dead shard does not grow with the outage")
+                        .isLessThan(MOST_UNFINISHED));
+        if (loadEndsAt < healsAt) {
+            long probes = NODES * dead.size() * (1 + IDLE_SPELL.dividedBy(ShardCircuitBreaker.OUTAGE));
+            expectIdle(loadEndsAt + ANSWER_TIME.toNanos(), probes);
+        }
+        long calmAt = Math.max(healsAt, loadEndsAt) + ANSWER_TIME.toNanos();
+        expectIdle(calmAt, 0);
+        arrive();
+        tick(calmAt + IDLE_SPELL.toNanos());
+        time.run();
+
+        List<Entry> entries = record.check(entry -> isOwedTheOutage(entry) ? healsAt : 0);
+        checkIsolation(entries);
+        entries.forEach(this::checkFinishedOnceWritten);
+        return entries;
+    }
+
+    @Override
+    void compute(SimulatedNode node) {
+        node.spend(TURN);
+    }
+
+    @Override
+    boolean looksDown(ShardId shard) {
+        return holdersAreSuspected && !network.isUp(shard);
+    }
+
+    private void arrive() {
+        if (time.now() < loadEndsAt) {
+            String id = "invocation-" + calls.size();
+            List<String> keys =
+                    random.ints(2, 0, KEYS.size()).mapToObj(KEYS::get).toList();
+            Set<ShardId> needs = new HashSet<>();
+            Stream.concat(Stream.of(id), keys.stream()).forEach(key -> needs.add(network.shardOf(KeyHash.of(key))));
+            calls.put(id, new Call(time.now(), needs));
+            send(id, keys, 1 + random.nextInt(8));
+            time.after(Duration.ofNanos((long) (random.nextExponential() * (double) MEAN_GAP.toNanos())), this::arrive);
+        }
+    }
+
+    private void send(String id, List<String> keys, int tries) {
+        if (tries > 0 && time.now() < loadEndsAt) {
+            anyNode().send(request(id, keys), () -> time.after(RETRY_AFTER, () -> send(id, keys, tries - 1)));
+        }
+    }
+
+    private void tick(long end) {
+        tickNodes();
+        for (ShardId shard : network.shards()) {
+            nodes[shard.value() % NODES].review(homes.live(shard, network.isUp(shard)));
+        }
+        if (time.now() < end) {
+            time.after(TICK, () -> tick(end));
+        }
+    }
+
+    private void expectIdle(long from, long mostCalls) {
+        time.after(until(from), () -> {
+            long before = network.calls();
+            time.after(IDLE_SPELL.minus(TICK), () -> {
+                assertThat(network.calls() - before)
+                        .as("idle: nothing but one probe of each dead shard from each node")
+                        .isLessThanOrEqualTo(mostCalls);
+                assertThat(nodes).as("idle: no attempt runs").noneMatch(SimulatedNode::hasAttempts);
+            });
+        });
+    }
+
+    /** The first promise waits for an invocation's home, and for the shards that it writes. */
+    private boolean isOwedTheOutage(Entry entry) {
+        boolean failedInTheOutage = entry.getEnding().hasFault() && record.endedAt(entry) < healsAt;
+        return !failedInTheOutage && !isBystander(callOf(entry));
+    }
+
+    private void checkIsolation(List<Entry> entries) {
+        long from = BEGINNING.plus(TIME_TO_NOTICE).toNanos();
+        List<Call> bystanders = new ArrayList<>(calls.values());
+        bystanders.removeIf(call -> !isBystander(call) || call.sentAt() < from || call.sentAt() > healsAt);
+        long onTime = entries.stream()
+                .filter(entry -> !entry.getEnding().hasFault()
+                        || entry.getEnding().getFault().getOfFunction())
+                .filter(entry -> isBystander(callOf(entry)))
+                .filter(entry -> callOf(entry).sentAt() >= from && callOf(entry).sentAt() <= healsAt)
+                .filter(entry -> record.endedAt(entry) - callOf(entry).sentAt() <= ON_TIME.toNanos())
+                .count();
+        if (100 * onTime < 99L * bystanders.size()) calls.forEach((id, c) -> { if (bystanders.contains(c)) { var e = entries.stream().filter(x -> x.getRequest().getId().equals(id)).findAny(); if (e.isEmpty() || record.endedAt(e.get()) - c.sentAt() > ON_TIME.toNanos() || (e.get().getEnding().hasFault() && !e.get().getEnding().getFault().getOfFunction())) System.out.println("DBG " + id + c + healsAt + " " + e.map(x -> record.acceptedAt(x) + " " + record.endedAt(x) + " " + x.getAttempts() + " " + x.getEnding().getTraceCount()+ x.getEnding().getFault().getCode()));}}); //DBG
+        assertThat(100 * onTime)
+                .as("isolated: of %d calls that need no dead shard, %d are on time", bystanders.size(), onTime)
+                .isGreaterThanOrEqualTo(99L * bystanders.size());
+    }
+
+    /** One that was accepted shortly before the shard's return may have spent its time waiting to read. */
+    private void checkFinishedOnceWritten(Entry entry) {
+        if (entry.getWritesCount() > 0
+                && record.endedAt(entry) > healsAt
+                && healsAt - record.acceptedAt(entry) > ANSWER_TIME.toNanos()) {
+            assertThat(entry.getEnding().getFault().getCode())
+                    .as(
+                            "%s has written, and is finished once its shards are back",
+                            entry.getRequest().getId())
+                    .isIn("", "trap");
+        }
+    }
+
+    private boolean isBystander(Call call) {
+        return call.needs().stream().noneMatch(dead::contains);
+    }
+
+    private Call callOf(Entry entry) {
+        return Objects.requireNonNull(calls.get(entry.getRequest().getId()));
+    }
+
+    private Duration until(long moment) {
+        return Duration.ofNanos(moment - time.now());
+    }
+}

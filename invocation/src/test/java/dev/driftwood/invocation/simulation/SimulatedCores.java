@@ -1,0 +1,37 @@
+package dev.driftwood.invocation.simulation;
+
+import dev.driftwood.invocation.host.Admission;
+import java.time.Duration;
+import java.util.Arrays;
+
+/** A node's cores, which serve turns in the order of their arrival. */
+final class SimulatedCores implements Admission.Cores {
+    static final int COUNT = 2;
+
+    private final Timeline time;
+
+    /** Sorted. */
+    private final long[] freeAt = new long[COUNT];
+
+    SimulatedCores(Timeline time) {
+        this.time = time;
+    }
+
+    /** Waits for a core, and then holds it for so long. */
+    void spend(Duration cpu) {
+        Duration untilDone = waitFor(false).plus(cpu);
+        freeAt[0] = time.now() + untilDone.toNanos();
+        Arrays.sort(freeAt);
+        time.sleep(untilDone);
+    }
+
+    @Override
+    public Duration waitFor(boolean isShort) {
+        return Duration.ofNanos(Math.max(0, freeAt[0] - time.now()));
+    }
+
+    @Override
+    public int count() {
+        return COUNT;
+    }
+}

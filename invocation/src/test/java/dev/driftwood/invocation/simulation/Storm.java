@@ -1,0 +1,163 @@
+package dev.driftwood.invocation.simulation;
+
+import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Request;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A small cluster under a storm of faults, and then in the calm after it. */
+final class Storm extends Simulation {
+    private static final List<String> KEYS = List.of("sim/a", "sim/b", "sim/c", "sim/d");
+    private static final int NODES = 3;
+    private static final int SHARDS = 3;
+    private static final int INVOCATIONS = 8;
+    private static final int MOST_SPLITS = 6;
+    private static final Duration LONGEST_FREEZE = Duration.ofSeconds(2);
+    private static final Duration STORM = Duration.ofSeconds(12);
+    private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(35);
+    private static final Duration END_OF_TIME = Duration.ofMinutes(3);
+
+    private final int[] leaders = new int[SHARDS + MOST_SPLITS];
+    private final double crashRate;
+    private long calmSince = STORM.toNanos();
+
+    Storm(long seed, Workload workload, Sabotage sabotage) {
+        super(seed, workload, sabotage, NODES, SHARDS);
+        crashRate = random.nextDouble(0.1);
+    }
+
+    private void planSplits() {
+        for (int splits = 1 + random.nextInt(MOST_SPLITS); splits > 0; splits--) {
+            time.after(network.upTo(STORM), this::split);
+        }
+    }
+
+    @Override
+    List<Entry> run() {
+        List<String> ids =
+                IntStream.range(0, INVOCATIONS).mapToObj(i -> "invocation-" + i).toList();
+        if (workload == Workload.ACCEPTED_FIRST) {
+            ids.forEach(network::deal);
+            KEYS.forEach(network::deal);
+        } else if (workload == Workload.SPLITTING) {
+            planSplits();
+        }
+        Arrays.setAll(nodes, _ -> new SimulatedNode(this));
+        KEYS.forEach(store::overwrite);
+        ids.forEach(this::sendAndResend);
+        network.loseCalls(random.nextDouble(0.25));
+        time.after(STORM, () -> network.loseCalls(0));
+        for (int faults = random.nextInt(16); faults > 0; faults--) {
+            time.after(network.upTo(STORM), this::strike);
+        }
+        tick();
+        time.run();
+        return record.check(_ -> calmSince);
+    }
+
+    /** One function in each run breaks the rule that functions are deterministic. */
+    @Override
+    long seedOfRun(Request request) {
+        return request.getId().equals("invocation-0") ? random.nextLong() : request.getSeed();
+    }
+
+    /** Crashes come between an effect and the resume, where they hurt most. */
+    @Override
+    void compute(SimulatedNode node) {
+        if (time.now() < STORM.toNanos() && random.nextDouble() < crashRate) {
+            restart(Arrays.asList(nodes).indexOf(node));
+        }
+        time.sleep(network.upTo(Duration.ofMillis(300)));
+    }
+
+    /** In the storm, suspicion may be wrong both ways. */
+    @Override
+    boolean looksDown(ShardId shard) {
+        return network.isUp(shard) == network.loses();
+    }
+
+    private void sendAndResend(String id) {
+        Duration first = network.upTo(STORM.dividedBy(2));
+        for (int sends = 1 + random.nextInt(3); sends > 0; sends--) {
+            Duration gap = network.upTo(random.nextBoolean() ? Duration.ofMillis(5) : STORM.dividedBy(2));
+            time.after(first.plus(gap), () -> {
+                Request request = request(id, KEYS);
+                anyNode().send(request, () -> {});
+            });
+        }
+    }
+
+    private void strike() {
+        int node = random.nextInt(NODES);
+        switch (random.nextInt(6)) {
+            case 0 -> restart(node);
+            // A paused node is no excuse for a late answer, so the calm does not wait for it.
+            case 1 ->
+                nodes[node].life.pausedUntil =
+                        time.now() + network.upTo(LONGEST_OUTAGE).toNanos();
+            case 2 -> {
+                Duration outage = network.upTo(LONGEST_OUTAGE);
+                network.takeDown(anyShard(), outage);
+                calmSince = Math.max(calmSince, time.now() + outage.toNanos());
+            }
+            case 3 -> store.collectReplacedVersions();
+            case 4 -> leaders[anyShard().value() - 1] = node;
+            default -> KEYS.forEach(store::overwrite);
+        }
+    }
+
+    /** A split is no excuse for a late answer, so the calm does not wait for it. */
+    private void split() {
+        ShardId parent = anyShard();
+        if (network.isUp(parent)) {
+            ShardId child = network.split(parent);
+            store.split(parent, child);
+            homes.split(parent, child);
+            Duration freeze = network.upTo(LONGEST_FREEZE);
+            List.of(parent, child).forEach(half -> network.takeDown(half, freeze));
+        }
+    }
+
+    private ShardId anyShard() {
+        return new ShardId(1 + random.nextInt(network.shards().size()));
+    }
+
+    private void tick() {
+        if (awakeNodes().size() <= NODES / 2) {
+            calmSince = Math.max(calmSince, time.now());
+        }
+        tickNodes();
+        if (sabotage != Sabotage.NEVER_RECOVER) {
+            for (int shard = 0; shard < network.shards().size(); shard++) {
+                review(shard);
+            }
+        }
+        // An acceptance that was lost in the storm can still land, until the latest arrival.
+        boolean isBusy =
+                time.now() < STORM.plus(Network.LATEST_ARRIVAL).plus(TICK).toNanos() || record.unfinishedCount() > 0;
+        if (isBusy && time.now() < END_OF_TIME.toNanos()) {
+            time.after(TICK, this::tick);
+        }
+    }
+
+    /** Each replica sees its shard a little late, and in the storm may wrongly believe that it leads. */
+    private void review(int index) {
+        var shard = new ShardId(index + 1);
+        if (!nodes[leaders[index]].isAwake()) {
+            leaders[index] = random.nextInt(NODES);
+        }
+        for (int i = 0; i < NODES; i++) {
+            SimulatedNode node = nodes[i];
+            Replica view = homes.snapshot(shard, (i == leaders[index] && network.isUp(shard)) || network.loses());
+            time.after(network.latency(), () -> {
+                if (node.isAwake()) {
+                    node.review(view);
+                }
+            });
+        }
+    }
+}

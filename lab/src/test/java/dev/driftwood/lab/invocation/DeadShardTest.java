@@ -1,0 +1,100 @@
+package dev.driftwood.lab.invocation;
+
+import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LabNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two nodes of five are killed for longer than any invocation's time limit, which costs some shards their majority. */
+class DeadShardTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final Duration LONGER_THAN_THE_PROMISE = Duration.ofSeconds(35);
+
+    @Test
+    void workForADeadShardIsRefusedOrWaitsWithoutRerunsAndIsFinishedWhenTheShardReturns() throws IOException {
+        var cluster = TestCluster.on(LAB.start(ClusterSpec.of(5, 0)));
+        cluster.deployGuest("two-writes", "two_writes");
+        List<String> victims = cluster.client().replicas("test/dead").nodes().subList(0, 2);
+        LabNode survivor = cluster.nodes().nodes().stream()
+                .filter(node -> !victims.contains(node.name()))
+                .findFirst()
+                .orElseThrow();
+        DriftwoodClient client = survivor.client();
+        // An id that looks like an object's name has its home where that object would be.
+        List<String> alive = names(8, name -> !client.replicas(name).nodes().containsAll(victims));
+        String healthy = alive.getFirst();
+        cluster.client().put("test/dead", "old\n").orThrow();
+        cluster.invoke(survivor, alive.get(1), "two-writes", Map.of("first", healthy, "second", healthy));
+        cluster.invoke(survivor, alive.get(2), "sample", Map.of("source", healthy, "offset", 0, "length", 1));
+
+        victims.forEach(name -> cluster.nodes().node(name).kill());
+        InvocationReply between = submit(client, alive.get(3), "two-writes", Map.of("first", healthy, "second", "test/dead"));
+        await().atMost(PATIENCE).until(() -> metric(client, "driftwood_shards_unreachable") > 0);
+        InvocationReply unwritten = submit(client, alive.get(4), "append", Map.of("key", "test/dead", "line", "never"));
+
+        List<InvocationReply> refused = List.of(
+                client.invokeAs("test/dead", "append", Map.of("key", healthy, "line", "never")),
+                client.invokeAs(alive.get(5), "append", Map.of("key", "test/dead", "line", "never")),
+                client.invokeAs(alive.get(6), "sample", Map.of("source", "test/dead", "offset", 0, "length", 1)));
+        assertThat(refused).allSatisfy(reply -> {
+            assertThat(reply.status()).as("%s", reply).isEqualTo(503);
+            assertThat(reply.state()).isEqualTo("refused");
+        });
+        assertThat(cluster.invoke(survivor, alive.get(7), "append", Map.of("key", healthy, "line", "bystander")).state())
+                .isEqualTo("succeeded");
+
+        await().during(LONGER_THAN_THE_PROMISE)
+                .atMost(PATIENCE)
+                .pollInterval(Duration.ofSeconds(1))
+                .until(() -> !client.find(between.id()).ended());
+        InvocationReply failed = client.find(unwritten.id());
+        assertThat(failed.errorCode()).isEqualTo("timed_out");
+        assertThat(failed.errorMessage()).contains("test/dead");
+        assertThat(failed.json().path("attempts").asInt()).isOne();
+
+        victims.forEach(name -> cluster.nodes().node(name).start());
+        InvocationReply finished = await().atMost(PATIENCE).until(() -> client.find(between.id()), InvocationReply::ended);
+        assertThat(finished.state()).as("%s", finished).isEqualTo("succeeded");
+        assertThat(finished.writes()).extracting(InvocationReply.Write::key).containsExactly(healthy, "test/dead");
+        assertThat(finished.json().path("attempts").asInt()).isLessThanOrEqualTo(3);
+        assertThat(cluster.text(healthy)).doesNotContain("never");
+        assertThat(Retrying.untilOk(PATIENCE, () -> client.get("test/dead")).text()).endsWith("once\n").doesNotContain("never");
+    }
+
+    private static InvocationReply submit(DriftwoodClient client, String id, String function, Object arguments) {
+        return await().atMost(PATIENCE).until(() -> client.submitAs(id, function, arguments), reply -> reply.status() == 202);
+    }
+
+    private static List<String> names(int count, Predicate<String> fits) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "test/" + i)
+                .filter(fits)
+                .limit(count)
+                .toList();
+    }
+
+    private static double metric(DriftwoodClient client, String name) {
+        return client.send("GET", "/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
+    }
+}
