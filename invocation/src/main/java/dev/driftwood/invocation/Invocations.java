@@ -178,7 +178,7 @@ public final class Invocations {
         if (send.awaitClaim(Deadline.after(CLAIM_PATIENCE.plus(host.lag().multipliedBy(LAGS_IN_PATIENCE))))) {
             return;
         }
-        if (host.admitRetry(send.request().getCode().getHash(), Duration.ZERO)) {
+        if (host.admitRetry(host.usualCpu(send.request().getCode().getHash()))) {
             send.acceptForAnotherAttempt().ifPresent(host::start);
         } else {
             var _ = send.acceptFirst();

@@ -56,7 +56,7 @@ final class Ledger {
     static final Duration AGE_ON_RESUMING = Duration.ofSeconds(8);
 
     /** All that is suspended falls due together, so a home suspends no more than a node can then finish in time. */
-    private static final long MAX_SUSPENDED_MICROS = 3_000_000;
+    private static final long MAX_SUSPENDED_MICROS = 2_000_000;
 
     /** About what the commits of a replay cost, beside the function itself. */
     private static final long REPLAY_OVERHEAD_MICROS = 20_000;
@@ -221,7 +221,7 @@ final class Ledger {
                 entry,
                 Suspension.newBuilder()
                         .setKeyHash(suspend.getKeyHash())
-                        .setCostMicros(entry.getBlocked().getCpuMicros() + REPLAY_OVERHEAD_MICROS)
+                        .setCostMicros(suspend.getCpuMicros() + REPLAY_OVERHEAD_MICROS)
                         .build()));
         return Verdict.newBuilder().setGranted(stalled.isPresent()).build();
     }

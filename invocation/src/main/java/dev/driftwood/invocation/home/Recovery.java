@@ -64,8 +64,11 @@ public final class Recovery {
 
     /** Where recovery's new attempts run. */
     public interface Runner {
-        /** Whether there is room for another attempt of the module with this hash. If so, it is counted as started. */
-        boolean admitRetry(String code, Duration replayCpu);
+        /** What invocations of the module with this hash have lately computed. */
+        Duration usualCpu(String code);
+
+        /** Whether there is room for another attempt that computes for so long. If so, it is counted as started. */
+        boolean admitRetry(Duration cpu);
 
         /** How long messages now wait for a thread. */
         Duration lag();
@@ -230,10 +233,14 @@ public final class Recovery {
             String why =
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             handle(watch, invocation, () -> giveUp(invocation, "too_many_attempts", why));
-        } else if (needsAttempt && node.runner().admitRetry(invocation.code(), invocation.replayCpu())) {
+        } else if (needsAttempt && node.runner().admitRetry(expectedCpu(invocation))) {
             watch.wasEvicted = false;
             handle(watch, invocation, () -> retry(invocation, excused));
         }
+    }
+
+    private Duration expectedCpu(Unfinished invocation) {
+        return Collections.max(List.of(invocation.replayCpu(), node.runner().usualCpu(invocation.code())));
     }
 
     private Duration timeLimit() {
@@ -255,6 +262,7 @@ public final class Recovery {
                 .setAttempts(invocation.attempts())
                 .setIntents(invocation.intents())
                 .setKeyHash(until.orElseThrow().value())
+                .setCpuMicros(expectedCpu(invocation).toNanos() / 1000)
                 .setCouldFailInstead(!until.equals(invocation.lastWrite()));
         if (node.homes().suspend(invocation.number(), suspend.build())) {
             log.info("It is suspended until the shard that it writes is back");

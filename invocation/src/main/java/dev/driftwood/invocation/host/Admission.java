@@ -135,13 +135,13 @@ public final class Admission {
         return !leaving && cores.waitFor(false).compareTo(FULL_QUEUE) < 0 && hasMemory.getAsBoolean();
     }
 
-    /**
-     * Retries go ahead of new work, within their {@link RetryBudget}.
-     *
-     * @param replayCpu the least that the attempt is known to cost
-     */
-    public boolean admitRetry(String code, Duration replayCpu) {
-        var cpu = Duration.ofNanos(Math.max(replayCpu.toNanos(), (long) (usualOf(code).cpuMicros() * 1000)));
+    /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */
+    public Duration usualCpu(String code) {
+        return Duration.ofNanos((long) (usualOf(code).cpuMicros() * 1000));
+    }
+
+    /** Retries go ahead of new work, within their {@link RetryBudget}. */
+    public boolean admitRetry(Duration cpu) {
         boolean isContended = cores.waitFor(false).compareTo(HEAVIEST_FLOWS_QUEUE) > 0;
         return hasRoom() && retries.tryTake(cpu, isContended, () -> turnstile.tryJump(Flow.RESENDS));
     }

@@ -81,8 +81,13 @@ public final class Host implements Recovery.Runner {
     }
 
     @Override
-    public boolean admitRetry(String code, Duration replayCpu) {
-        return admission.admitRetry(code, replayCpu);
+    public Duration usualCpu(String code) {
+        return admission.usualCpu(code);
+    }
+
+    @Override
+    public boolean admitRetry(Duration cpu) {
+        return admission.admitRetry(cpu);
     }
 
     @Override

@@ -76,7 +76,7 @@ final class LongOutage extends Simulation {
                         .as("bounded: what waits for a dead shard does not grow with the outage")
                         .isLessThan(MOST_UNFINISHED));
         if (loadEndsAt < healsAt) {
-            long probes = NODES * dead.size() * (1 + IDLE_SPELL.dividedBy(ShardCircuitBreaker.OUTAGE));
+            long probes = (1 + IDLE_SPELL.dividedBy(ShardCircuitBreaker.OUTAGE)) * NODES * dead.size();
             expectIdle(loadEndsAt + ANSWER_TIME.toNanos(), probes);
         }
         long calmAt = Math.max(healsAt, loadEndsAt) + ANSWER_TIME.toNanos();
@@ -159,7 +159,6 @@ final class LongOutage extends Simulation {
                 .filter(entry -> callOf(entry).sentAt() >= from && callOf(entry).sentAt() <= healsAt)
                 .filter(entry -> record.endedAt(entry) - callOf(entry).sentAt() <= ON_TIME.toNanos())
                 .count();
-        if (100 * onTime < 99L * bystanders.size()) calls.forEach((id, c) -> { if (bystanders.contains(c)) { var e = entries.stream().filter(x -> x.getRequest().getId().equals(id)).findAny(); if (e.isEmpty() || record.endedAt(e.get()) - c.sentAt() > ON_TIME.toNanos() || (e.get().getEnding().hasFault() && !e.get().getEnding().getFault().getOfFunction())) System.out.println("DBG " + id + c + healsAt + " " + e.map(x -> record.acceptedAt(x) + " " + record.endedAt(x) + " " + x.getAttempts() + " " + x.getEnding().getTraceCount()+ x.getEnding().getFault().getCode()));}}); //DBG
         assertThat(100 * onTime)
                 .as("isolated: of %d calls that need no dead shard, %d are on time", bystanders.size(), onTime)
                 .isGreaterThanOrEqualTo(99L * bystanders.size());

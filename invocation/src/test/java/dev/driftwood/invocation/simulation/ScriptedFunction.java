@@ -56,7 +56,8 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
         if (effectsLeft <= 0) {
             boolean traps = random.nextInt(10) == 0;
             return new Step.Finished(
-                    traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""), usageAfter(diary));
+                    traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""),
+                    usageAfter(diary));
         }
         String key = keys.get(random.nextInt(keys.size()));
         Effect effect = random.nextBoolean() ? new Effect.Open(key) : new Effect.Append(key, text(id, effectsLeft));

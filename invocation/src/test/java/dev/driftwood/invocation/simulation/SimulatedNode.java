@@ -203,8 +203,13 @@ final class SimulatedNode implements Recovery.Runner {
     }
 
     @Override
-    public boolean admitRetry(String code, Duration replayCpu) {
-        return admission.admitRetry(code, replayCpu);
+    public Duration usualCpu(String code) {
+        return admission.usualCpu(code);
+    }
+
+    @Override
+    public boolean admitRetry(Duration cpu) {
+        return admission.admitRetry(cpu);
     }
 
     @Override

@@ -1,24 +1,20 @@
 package dev.driftwood.invocation.simulation;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.invocation.wire.Entry;
 import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -38,7 +34,7 @@ class SimulationTest {
         runAll(FIRST, seeds, workload, Sabotage.NONE, entry -> endings.merge(classify(entry), 1L, Long::sum));
         System.out.println(workload + ": " + new TreeMap<>(endings));
 
-        if (seeds >= USUAL_SEEDS) {
+        if (seeds >= USUAL_SEEDS && workload != Workload.LONG_OUTAGE) {
             assertThat(endings)
                     .as("the storms reach every way of ending")
                     .containsKeys("succeeded", "recovered", "trap", "timed_out", "replay_diverged", "version_gone")

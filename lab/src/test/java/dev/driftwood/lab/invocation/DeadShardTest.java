@@ -44,7 +44,8 @@ class DeadShardTest {
         cluster.invoke(survivor, alive.get(2), "sample", Map.of("source", healthy, "offset", 0, "length", 1));
 
         victims.forEach(name -> cluster.nodes().node(name).kill());
-        InvocationReply between = submit(client, alive.get(3), "two-writes", Map.of("first", healthy, "second", "test/dead"));
+        InvocationReply between =
+                submit(client, alive.get(3), "two-writes", Map.of("first", healthy, "second", "test/dead"));
         await().atMost(PATIENCE).until(() -> metric(client, "driftwood_shards_unreachable") > 0);
         InvocationReply unwritten = submit(client, alive.get(4), "append", Map.of("key", "test/dead", "line", "never"));
 
@@ -56,7 +57,8 @@ class DeadShardTest {
             assertThat(reply.status()).as("%s", reply).isEqualTo(503);
             assertThat(reply.state()).isEqualTo("refused");
         });
-        assertThat(cluster.invoke(survivor, alive.get(7), "append", Map.of("key", healthy, "line", "bystander")).state())
+        assertThat(cluster.invoke(survivor, alive.get(7), "append", Map.of("key", healthy, "line", "bystander"))
+                        .state())
                 .isEqualTo("succeeded");
 
         await().during(LONGER_THAN_THE_PROMISE)
@@ -69,16 +71,20 @@ class DeadShardTest {
         assertThat(failed.json().path("attempts").asInt()).isOne();
 
         victims.forEach(name -> cluster.nodes().node(name).start());
-        InvocationReply finished = await().atMost(PATIENCE).until(() -> client.find(between.id()), InvocationReply::ended);
+        InvocationReply finished =
+                await().atMost(PATIENCE).until(() -> client.find(between.id()), InvocationReply::ended);
         assertThat(finished.state()).as("%s", finished).isEqualTo("succeeded");
         assertThat(finished.writes()).extracting(InvocationReply.Write::key).containsExactly(healthy, "test/dead");
         assertThat(finished.json().path("attempts").asInt()).isLessThanOrEqualTo(3);
         assertThat(cluster.text(healthy)).doesNotContain("never");
-        assertThat(Retrying.untilOk(PATIENCE, () -> client.get("test/dead")).text()).endsWith("once\n").doesNotContain("never");
+        assertThat(Retrying.untilOk(PATIENCE, () -> client.get("test/dead")).text())
+                .endsWith("once\n")
+                .doesNotContain("never");
     }
 
     private static InvocationReply submit(DriftwoodClient client, String id, String function, Object arguments) {
-        return await().atMost(PATIENCE).until(() -> client.submitAs(id, function, arguments), reply -> reply.status() == 202);
+        return await().atMost(PATIENCE)
+                .until(() -> client.submitAs(id, function, arguments), reply -> reply.status() == 202);
     }
 
     private static List<String> names(int count, Predicate<String> fits) {
