@@ -14,6 +14,7 @@ public enum FormatVersion {
     V3(
             "559b337a85e2",
             "Disk levels between replicas, the periods that records are kept, and a member's note of its cluster"),
+    V4("cbf8c1c4d820", "Blocked and suspended invocations"),
     ;
 
     private final String fingerprint;
