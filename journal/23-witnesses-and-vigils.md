@@ -26,7 +26,7 @@ If w of n witnesses are told, n - w + 1 must be asked after a restart. It took t
 
 A vigil is what makes small clusters usable. A witness that heard a node to its end, and has found its port closed ever
 since, has missed nothing. The first draft dated a testimony by its arrival. That is wrong for a witness that was paused,
-and finds old testimonies in its socket. `VigilsTest` and `OldDiskTest.norWhenCWasOnlyPaused` hold that case.
+and finds old testimonies in its socket. `DowntimeProofTest` and `OldDiskTest.norWhenCWasOnlyPaused` hold that case.
 
 A node that is cut off from all but its leader could simply stop acknowledging. Passing its testimony through that peer
 takes a few lines, and the write succeeds instead.

@@ -15,6 +15,7 @@ public enum FormatVersion {
             "559b337a85e2",
             "Disk levels between replicas, the periods that records are kept, and a member's note of its cluster"),
     V4("cbf8c1c4d820", "Blocked and suspended invocations"),
+    V5("6496df2e2ef1", "Witnesses on standby"),
     ;
 
     private final String fingerprint;

@@ -84,7 +84,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Thrift thrift)
             throws IOException {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
-        var witnesses = new Witnesses(identity, transport, maps, liveness, () -> Replicas.progressOf(running.values()));
+        var witnesses = new Witnesses(identity, transport, maps, () -> Replicas.progressOf(running.values()));
         var memory = new StateMemory(memoryBytes);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
@@ -142,9 +142,13 @@ public final class RatisGroups implements Groups, AutoCloseable {
         collector.start();
     }
 
-    /** Whether this node's replicas may take part in their groups. */
+    /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */
     public boolean isReady() {
-        return host.witnesses().isVouchedFor();
+        return host.witnesses().isVouchedFor() || !host.witnesses().needsWitnesses();
+    }
+
+    public Witnesses witnesses() {
+        return host.witnesses();
     }
 
     @Override

@@ -98,8 +98,8 @@ public final class Sabotage {
                                 .ifThen(Sabotage::returnTrue)));
             case "trust-an-old-disk" ->
                 List.of(
-                        replace(CONSENSUS + "witness/Inquest", "lossShownBy", Sabotage::returnEmpty),
-                        replace(CONSENSUS + "witness/Inquest", "suffice", Sabotage::returnTrue),
+                        replace(CONSENSUS + "witness/RollbackCheck", "lossShownBy", Sabotage::returnEmpty),
+                        replace(CONSENSUS + "witness/RollbackCheck", "suffice", Sabotage::returnTrue),
                         replace(
                                 CONSENSUS + "wire/Witnessed",
                                 "getCounter",

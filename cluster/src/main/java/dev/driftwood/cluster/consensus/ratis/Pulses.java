@@ -61,7 +61,7 @@ public final class Pulses {
 
     /** Replies with the groups that {@code confirms} accepts. A full disk is news, which only a heartbeat carries. */
     public static Pulse answer(ReplicaHost host, NodeId sender, Pulse request, Predicate<Rest> confirms) {
-        host.witnesses().sightings().add(sender, request.getCounter());
+        host.witnesses().peers().add(sender, request.getCounter());
         Pulse.Builder reply = Pulse.newBuilder().setCounter(host.witnesses().counter());
         if (isFit(host) && !host.reserve().wasFull()) {
             for (Rest rest : request.getGroupsList()) {
@@ -82,7 +82,7 @@ public final class Pulses {
         try {
             Deadline deadline = Deadline.after(RatisSettings.SHORTEST_ELECTION_TIMEOUT);
             Pulse reply = host.transport().call(peer, RPC, request.build(), deadline);
-            host.witnesses().sightings().add(peer, reply.getCounter());
+            host.witnesses().peers().add(peer, reply.getCounter());
             for (Rest confirmed : reply.getGroupsList()) {
                 Sleeper sleeper = groups.get(confirmed.getGroup());
                 if (sleeper != null && isFit(host)) {

@@ -86,7 +86,7 @@ final class Standing {
     }
 
     void receivedFrom(NodeId peer, Envelope envelope) {
-        host.witnesses().sightings().add(peer, envelope.getCounter(), envelope.getProgress());
+        host.witnesses().peers().add(peer, envelope.getCounter(), envelope.getProgress());
     }
 
     Progress progress() {

@@ -1,32 +1,39 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.balance.FirstMap;
+import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
-import dev.driftwood.cluster.consensus.wire.Witness;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Members;
 import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.transport.Address;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WitnessRulesTest {
-    private final AtomicLong clock = new AtomicLong();
-    private final Recruiting recruiting = new Recruiting(member(0).id(), clock::get);
+    private static final NodeId SELF = id(0);
+    private static final WitnessConfiguration NEW_DISK = WitnessConfiguration.decode(Ledger.getDefaultInstance());
 
     @Test
     void whoeverIsAskedIncludesSomebodyWhoWasTold() {
-        ClusterMap map = map(1, 6);
-        for (int size = 1; size <= Panel.FULL_SIZE; size++) {
-            var panel = new Panel(recruiting.candidates(map).subList(0, size), 1);
+        ClusterMap map = Members.founded(7, 6);
+        for (int size = 1; size <= WitnessQuorum.FULL_SIZE; size++) {
+            var quorum = WitnessQuorum.of(ids(1, size + 1), map);
             for (int told = 0; told < 1 << size; told++) {
                 for (int asked = 0; asked < 1 << size; asked++) {
-                    if (panel.wasTold(some(panel, told), Set.of()) && panel.wasAsked(some(panel, asked), map)) {
+                    if (quorum.isWriteQuorum(some(quorum, told)::contains, Set.of())
+                            && quorum.isReadQuorum(some(quorum, asked), map)) {
                         assertThat(told & asked).isNotZero();
                     }
                 }
@@ -36,138 +43,126 @@ class WitnessRulesTest {
 
     @Test
     void witnessesAreExcusedOnlyByAMapThatKnewOfThem() {
-        var panel = new Panel(recruiting.candidates(map(5, 4)), 5);
-        List<Witness> survivor = List.of(Panel.witness(member(1)));
+        var quorum = WitnessQuorum.of(ids(1, 4), mapWithoutShards(5, 4));
+        Set<NodeId> survivor = Set.of(id(1));
 
-        assertThat(panel.wasAsked(survivor, map(6, 2))).isTrue();
-        assertThat(panel.wasAsked(List.of(), map(6, 2))).isFalse();
-        assertThat(panel.wasAsked(survivor, map(4, 2))).isFalse();
+        assertThat(quorum.isReadQuorum(survivor, mapWithoutShards(6, 2))).isTrue();
+        assertThat(quorum.isReadQuorum(Set.of(), mapWithoutShards(6, 2))).isFalse();
+        assertThat(quorum.isReadQuorum(survivor, mapWithoutShards(4, 2))).isFalse();
     }
 
-    @Test
-    void witnessesComeFromAsManyOtherRacksAsThereAre() {
-        ClusterMap map = map(1, 24);
-        assertThat(recruiting.candidates(map).subList(0, Panel.FULL_SIZE))
-                .extracting(witness -> map.member(NodeId.parse(witness.getNode()))
-                        .orElseThrow()
-                        .rack())
-                .containsExactlyInAnyOrder("r1", "r2", "r3", "r4", "r5");
+    /** Each choice starts from the last one, and any third of the nodes may be silent while it is made. */
+    @ParameterizedTest
+    @CsvSource({"2,2", "3,3", "4,3", "4,4", "5,3", "6,1", "6,2", "6,3", "6,6", "9,3", "12,4", "30,3", "60,6"})
+    void noFaultThatLeavesEveryShardAMajorityStopsARoundWhoeverWasSilentBefore(int nodes, int racks) {
+        ClusterMap map = withComputeNodes(nodes, racks);
+        var random = new Random(nodes);
+        for (NodeId self : ids(0, nodes)) {
+            WitnessQuorum quorum = NEW_DISK.current();
+            for (int choice = 0; choice < 10; choice++) {
+                Set<NodeId> silent = ids(0, nodes).stream()
+                        .filter(_ -> random.nextInt(3) == 0)
+                        .collect(toSet());
+                quorum = new WitnessSelector(self, map, quorum, silent).best();
+
+                assertThat(quorum.members()).isNotEmpty().doesNotContain(self);
+                for (int mask = 0; mask < 1 << quorum.size(); mask++) {
+                    Set<NodeId> down = some(quorum, mask);
+                    assertThat(quorum.isWriteQuorum(witness -> !down.contains(witness), Set.of())
+                                    || costsAMajority(down, map))
+                            .as("%s without %s", quorum, down)
+                            .isTrue();
+                }
+            }
+        }
     }
 
-    @Test
-    void aSilentWitnessGivesWayOnlyToAnUnderstudyThatHasAnswered() {
-        ClusterMap map = map(1, 8);
-        List<Witness> panel = recruiting.candidates(map).subList(0, Panel.FULL_SIZE);
-        List<Witness> alive = panel.subList(1, Panel.FULL_SIZE);
-        clock.addAndGet(Recruiting.REPLACEABLE_AFTER.toNanos());
-        alive.forEach(recruiting::answered);
-
-        List<Witness> understudies = recruiting.understudies(panel, map, _ -> false);
-        assertThat(recruiting.next(panel, understudies, map)).isEqualTo(panel);
-        understudies.forEach(recruiting::answered);
-        assertThat(recruiting.next(panel, understudies, map))
-                .hasSize(Panel.FULL_SIZE)
-                .containsAll(alive)
-                .containsAll(understudies);
-    }
-
-    @Test
-    void aSilentWitnessStaysWhenThereIsNobodyElseUntilTheMapGivesItUp() {
-        ClusterMap map = map(1, 3);
-        List<Witness> panel = recruiting.candidates(map);
-        clock.addAndGet(100 * Recruiting.REPLACEABLE_AFTER.toNanos());
-        recruiting.answered(Panel.witness(member(1)));
-        assertThat(recruiting.next(panel, List.of(), map)).isEqualTo(panel);
-        assertThat(recruiting.next(panel, List.of(), map(2, 2))).containsExactly(Panel.witness(member(1)));
-    }
-
-    @Test
-    void witnessesThatAreDrainedLeaveThePanelWhileTheyStillAnswer() {
-        ClusterMap map = map(1, 6);
-        List<Witness> panel = recruiting.candidates(map);
-        panel.forEach(recruiting::answered);
-        ClusterMap shrinking = map.next(
-                IntStream.range(3, 6)
-                        .mapToObj(i -> member(i).withDraining(true))
-                        .toList(),
-                List.of());
-
-        assertThat(recruiting.understudies(panel, shrinking, _ -> false)).isEmpty();
-        assertThat(recruiting.next(panel, List.of(), shrinking))
-                .containsExactlyInAnyOrder(Panel.witness(member(1)), Panel.witness(member(2)));
-    }
-
-    @Test
-    void losingEveryComputeNodeAndAStorageNodeStopsNobody() {
-        for (int storage : List.of(3, 6)) {
-            int compute = storage == 3 ? 1 : 30;
-            List<Member> members = IntStream.range(0, storage + compute)
-                    .mapToObj(WitnessRulesTest::member)
-                    .map(each -> new Member(
-                            each.id(),
-                            each.address().port() < storage ? Role.STORAGE : Role.COMPUTE,
-                            each.rack(),
-                            each.address()))
-                    .toList();
-            var map = new ClusterMap(1, 1, members, ClusterMap.NONE.shards(), List.of());
-            List<Witness> understudies = recruiting.understudies(List.of(), map, _ -> false);
-            understudies.forEach(recruiting::answered);
-
-            var panel = new Panel(recruiting.next(List.of(), understudies, map), 1);
-
-            assertThat(panel.wasTold(
-                            members.subList(2, storage).stream()
-                                    .map(Panel::witness)
-                                    .toList(),
-                            Set.of()))
-                    .isTrue();
+    @ParameterizedTest
+    @CsvSource({"3,3,2", "4,4,3", "5,5,4", "6,3,5", "6,6,5", "8,4,6", "9,3,6", "10,6,6", "12,3,6", "600,15,6"})
+    void aDiskHasAsManyWitnessesAsItsClusterAllowsAndNoneIsAComputeNode(int nodes, int racks, int witnesses) {
+        ClusterMap map = withComputeNodes(nodes, racks);
+        for (NodeId self : ids(0, Math.min(nodes, 20))) {
+            assertThat(new WitnessSelector(self, map, NEW_DISK.current(), Set.of())
+                            .best()
+                            .members())
+                    .hasSize(witnesses)
+                    .isSubsetOf(ids(0, nodes));
         }
     }
 
     @Test
-    void threeStorageNodesGoOnWhenAllOfManyComputeNodesAreSwitchedOff() {
-        ClusterMap map = threeStorageAndSixComputeNodes();
-        List<Witness> panel = List.of();
+    void theWorkOfWitnessingIsSpreadOverTheCluster() {
+        ClusterMap map = Members.founded(120, 6);
+        var duties = new ArrayList<NodeId>();
+        ids(0, 120)
+                .forEach(self -> duties.addAll(new WitnessSelector(self, map, NEW_DISK.current(), Set.of())
+                        .best()
+                        .members()));
 
-        for (int round = 0; round < 3; round++) {
-            List<Witness> understudies = recruiting.understudies(panel, map, _ -> false);
-            understudies.forEach(recruiting::answered);
-            List<Witness> next = recruiting.next(panel, understudies, map);
-            assertThat(next).containsAll(panel);
-            panel = next;
-            assertThat(new Panel(panel, 1)
-                            .wasTold(List.of(Panel.witness(member(1)), Panel.witness(member(2))), Set.of()))
-                    .isTrue();
-        }
+        assertThat(ids(0, 120))
+                .allMatch(node -> duties.stream().filter(node::equals).count() <= 3 * WitnessQuorum.FULL_SIZE);
     }
 
     @Test
-    void aStorageNodeThatReturnsTakesItsPlaceBackFromComputeNodes() {
-        ClusterMap map = threeStorageAndSixComputeNodes();
-        List<Witness> panel = IntStream.of(1, 3, 4, 5, 6)
-                .mapToObj(i -> Panel.witness(member(i)))
-                .toList();
-        panel.forEach(recruiting::answered);
-        assertThat(recruiting.understudies(panel, map, member(2).id()::equals)).isEmpty();
+    void aSilentWitnessGivesWayOnlyToOneThatHasAnswered() {
+        ClusterMap map = Members.founded(12, 6);
+        WitnessConfiguration before = settledOn(map);
+        NodeId silent = before.current().addresses().firstKey();
+        WitnessConfiguration proposing = before.reconsidered(SELF, map, Set.of(), Set.of(silent));
 
-        List<Witness> understudies = recruiting.understudies(panel, map, _ -> false);
-        understudies.forEach(recruiting::answered);
+        assertThat(proposing.switched(node ->
+                        !node.equals(silent) && before.current().members().contains(node)))
+                .isEmpty();
+        WitnessConfiguration joint =
+                proposing.switched(node -> !node.equals(silent)).orElseThrow();
+        assertThat(joint.current().members()).hasSize(WitnessQuorum.FULL_SIZE).doesNotContain(silent);
+        assertThat(joint.outgoing()).isEqualTo(before.current());
+    }
 
-        var next = new Panel(recruiting.next(panel, understudies, map), 1);
-        assertThat(next.wasTold(List.of(Panel.witness(member(1)), Panel.witness(member(2))), Set.of()))
+    @Test
+    void aChangeNeedsBothSetsOfWitnessesUntilARoundHasReachedBoth() {
+        ClusterMap map = Members.founded(60, 6);
+        WitnessConfiguration before = settledOn(map);
+        WitnessConfiguration joint = before.reconsidered(
+                        SELF, map, Set.of(), before.current().members())
+                .switched(_ -> true)
+                .orElseThrow();
+        Set<NodeId> newcomers = joint.current().members();
+
+        assertThat(joint.isWriteQuorum(before.current().members()::contains, Set.of()))
+                .isFalse();
+        assertThat(joint.afterConfirmationOf(before).isWriteQuorum(newcomers::contains, Set.of()))
+                .isFalse();
+        assertThat(joint.afterConfirmationOf(joint).isWriteQuorum(newcomers::contains, Set.of()))
                 .isTrue();
     }
 
-    private static ClusterMap threeStorageAndSixComputeNodes() {
-        List<Member> members = IntStream.range(0, 9)
-                .mapToObj(WitnessRulesTest::member)
-                .map(each -> new Member(
-                        each.id(),
-                        each.address().port() < 3 ? Role.STORAGE : Role.COMPUTE,
-                        each.rack(),
-                        each.address()))
+    @Test
+    void aSilentWitnessStaysWhenThereIsNobodyElse() {
+        ClusterMap map = Members.founded(3, 3);
+
+        assertThat(settledOn(map)
+                        .reconsidered(SELF, map, Set.of(), Set.of(id(2)))
+                        .switched(id(1)::equals))
+                .isEmpty();
+    }
+
+    @Test
+    void witnessesThatAreDrainedAreReplacedWhileTheyStillAnswer() {
+        ClusterMap map = Members.founded(24, 6);
+        WitnessConfiguration before = settledOn(map);
+        List<Member> drained = before.current().members().stream()
+                .limit(3)
+                .map(node -> map.member(node).orElseThrow().withDraining(true))
                 .toList();
-        return new ClusterMap(1, 1, members, ClusterMap.NONE.shards(), List.of());
+
+        WitnessConfiguration after = before.reconsidered(SELF, map.next(drained, List.of()), Set.of(), Set.of())
+                .switched(_ -> true)
+                .orElseThrow();
+
+        assertThat(after.current().members())
+                .hasSize(WitnessQuorum.FULL_SIZE)
+                .doesNotContainAnyElementsOf(drained.stream().map(Member::id).toList());
     }
 
     @Test
@@ -196,21 +191,49 @@ class WitnessRulesTest {
                 .build();
     }
 
-    private static List<Witness> some(Panel panel, int mask) {
-        return IntStream.range(0, panel.witnesses().size())
-                .filter(i -> (mask >> i & 1) == 1)
-                .mapToObj(panel.witnesses()::get)
-                .toList();
+    private static WitnessConfiguration settledOn(ClusterMap map) {
+        return NEW_DISK.reconsidered(SELF, map, Set.of(), Set.of())
+                .switched(_ -> true)
+                .orElseThrow();
     }
 
-    private static ClusterMap map(long epoch, int size) {
+    private static boolean costsAMajority(Collection<NodeId> down, ClusterMap map) {
+        return map.shards().stream()
+                .map(shard -> map.holders(shard.id()))
+                .anyMatch(voters -> 2 * voters.stream().filter(down::contains).count() >= voters.size());
+    }
+
+    private static Set<NodeId> some(WitnessQuorum quorum, int mask) {
+        List<NodeId> members = List.copyOf(quorum.members());
+        return IntStream.range(0, members.size())
+                .filter(i -> (mask >> i & 1) == 1)
+                .mapToObj(members::get)
+                .collect(toSet());
+    }
+
+    private static ClusterMap withComputeNodes(int storage, int racks) {
+        List<Member> members = IntStream.range(0, storage + 4)
+                .mapToObj(i -> {
+                    Member member = Members.storage(i, racks);
+                    return i < storage
+                            ? member
+                            : new Member(member.id(), Role.COMPUTE, member.rack(), member.address());
+                })
+                .toList();
+        return FirstMap.of(1, members, storage * FirstMap.SHARDS_PER_NODE);
+    }
+
+    private static ClusterMap mapWithoutShards(long epoch, int size) {
         List<Member> members =
-                IntStream.range(0, size).mapToObj(WitnessRulesTest::member).toList();
+                IntStream.range(0, size).mapToObj(i -> Members.storage(i, 6)).toList();
         return new ClusterMap(1, epoch, members, ClusterMap.NONE.shards(), List.of());
     }
 
-    private static Member member(int number) {
-        return new Member(
-                new NodeId("n" + number, number), Role.STORAGE, "r" + number % 6, new Address("host", number));
+    private static List<NodeId> ids(int from, int to) {
+        return IntStream.range(from, to).mapToObj(WitnessRulesTest::id).toList();
+    }
+
+    private static NodeId id(int number) {
+        return Members.storage(number, 1).id();
     }
 }

@@ -9,14 +9,16 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * What this node's peers last said of themselves, on every vote and append. It is only in memory, but unlike a
  * witness's record it is never behind: whoever counted an acknowledgement has also seen it.
  */
-public final class Sightings {
+public final class PeerProgressCache {
     private static final int MAX_PEERS = 4096;
 
+    private final LongSupplier nanoClock;
     private final Cache<NodeId, Peer> peers =
             Caffeine.newBuilder().maximumSize(MAX_PEERS).executor(Runnable::run).build();
 
@@ -24,6 +26,10 @@ public final class Sightings {
         final Map<Integer, Progress> replicas = new ConcurrentHashMap<>();
         volatile long counter;
         volatile long seenAt;
+    }
+
+    PeerProgressCache(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
     }
 
     public void add(NodeId node, long counter, Progress replica) {
@@ -37,7 +43,7 @@ public final class Sightings {
     private Peer seen(NodeId node, long counter) {
         Peer peer = peers.get(node, _ -> new Peer());
         peer.counter = counter;
-        peer.seenAt = System.nanoTime();
+        peer.seenAt = nanoClock.getAsLong();
         return peer;
     }
 
@@ -51,8 +57,8 @@ public final class Sightings {
                         .build();
     }
 
-    Optional<NodeId> latest() {
-        long now = System.nanoTime();
+    Optional<NodeId> lastHeardFrom() {
+        long now = nanoClock.getAsLong();
         return peers.asMap().entrySet().stream()
                 .map(peer -> Map.entry(peer.getKey(), now - peer.getValue().seenAt))
                 .min(Comparator.comparingLong(Map.Entry::getValue))

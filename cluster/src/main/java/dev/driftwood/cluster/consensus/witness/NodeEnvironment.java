@@ -1,0 +1,223 @@
+package dev.driftwood.cluster.consensus.witness;
+
+import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.Alarms;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.Fatal;
+import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.RecallRequest;
+import dev.driftwood.cluster.consensus.wire.Recollection;
+import dev.driftwood.cluster.consensus.wire.Testify;
+import dev.driftwood.cluster.consensus.wire.Witnessed;
+import dev.driftwood.cluster.identity.Identity;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The real clock, transport and disk. Each timer and each call has a virtual thread, on which its callback runs. */
+final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
+    private static final Rpc<Testify, Witnessed> TESTIFY =
+            Rpc.of("witness.testify", Lane.CONSENSUS, Testify.parser(), Witnessed.parser());
+    private static final Rpc<RecallRequest, Recollection> RECALL =
+            Rpc.of("witness.recall", Lane.CONSENSUS, RecallRequest.parser(), Recollection.parser());
+
+    private final Identity identity;
+    private final Transport transport;
+    private final MapCache maps;
+    private final Supplier<List<Progress>> replicas;
+    private final Map<String, Register> registers = new ConcurrentHashMap<>();
+
+    /** Shared by whatever runs the protocol's code, so that closing can wait for its writes. */
+    private final ReadWriteLock running = new ReentrantReadWriteLock();
+
+    private volatile boolean isOpen = true;
+
+    NodeEnvironment(Identity identity, Transport transport, MapCache maps, Supplier<List<Progress>> replicas)
+            throws IOException {
+        this.identity = identity;
+        this.transport = transport;
+        this.maps = maps;
+        this.replicas = replicas;
+        Files.createDirectories(identity.stateDir().resolve(WitnessService.FOLDER));
+        SealedFile.syncFolder(identity.stateDir());
+        identity.onRetirement(() -> isOpen = false);
+    }
+
+    void serve(WitnessService service) {
+        transport.serve(
+                TESTIFY,
+                (request, caller) -> answer(
+                        reply -> service.testify(request, caller.deadline().remaining(), reply), caller.deadline()));
+        transport.serve(
+                RECALL,
+                (request, caller) -> answer(
+                        reply -> reply.accept(Optional.of(service.recall(caller.node(), request))), caller.deadline()));
+    }
+
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    /** Returns once nothing more will be written, since the folder may be moved next. */
+    @Override
+    public void close() {
+        isOpen = false;
+        running.writeLock().lock();
+        try {
+            registers.clear();
+        } finally {
+            running.writeLock().unlock();
+        }
+    }
+
+    @Override
+    public NodeId self() {
+        return identity.id();
+    }
+
+    @Override
+    public ClusterMap map() {
+        return maps.current();
+    }
+
+    @Override
+    public List<Progress> replicas() {
+        return replicas.get();
+    }
+
+    @Override
+    public void retire(String evidence) {
+        identity.retire(evidence);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        Deadline due = Deadline.after(delay);
+        Thread.startVirtualThread(() -> {
+            if (!due.hasPassed()) {
+                due.pause(delay);
+            }
+            callBack(task);
+        });
+    }
+
+    @Override
+    public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
+        call(to, TESTIFY, request, timeout, onReply);
+    }
+
+    @Override
+    public void recall(Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
+        call(to, RECALL, request, timeout, onReply);
+    }
+
+    @Override
+    public void probePort(Address at, Duration timeout, Runnable onClosed) {
+        Thread.startVirtualThread(() -> {
+            if (transport.isPortClosed(at, Deadline.after(timeout))) {
+                callBack(onClosed);
+            }
+        });
+    }
+
+    @Override
+    public Optional<byte[]> read(String file) {
+        return Files.exists(identity.stateDir().resolve(file)) ? register(file).value() : Optional.empty();
+    }
+
+    @Override
+    public void sync(String file, byte[] value, Runnable onSynced) {
+        register(file).write(value);
+        onSynced.run();
+    }
+
+    /** Opens the file, and gives it its full size if it is new. */
+    Register create(String file) throws IOException {
+        var register = new Register(identity.stateDir().resolve(file));
+        registers.put(file, register);
+        return register;
+    }
+
+    /** The protocol uses each file from one thread at a time, so no file is opened twice. */
+    private Register register(String file) {
+        try {
+            Register open = registers.get(file);
+            return open != null ? open : create(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> void call(
+            Address to, Rpc<Q, R> rpc, Q request, Duration timeout, Consumer<Optional<R>> onReply) {
+        Thread.startVirtualThread(() -> {
+            try {
+                R reply = transport.call(to, rpc, request, Deadline.after(timeout));
+                callBack(() -> onReply.accept(Optional.of(reply)));
+            } catch (CallFailed _) {
+                callBack(() -> onReply.accept(Optional.empty()));
+            }
+        });
+    }
+
+    /** A record that cannot be opened, as on a full disk, fails only this call. */
+    private <R> R answer(Consumer<Consumer<Optional<R>>> handler, Deadline deadline) throws CallFailed, IOException {
+        var reply = new CompletableFuture<Optional<R>>();
+        try {
+            if (runIfOpen(() -> handler.accept(reply::complete))) {
+                var _ = Alarms.await(reply, deadline);
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return reply.getNow(Optional.empty())
+                .orElseThrow(() -> new CallFailed.Refused("this node is closing, or cannot reach that witness"));
+    }
+
+    private void callBack(Runnable task) {
+        try {
+            runIfOpen(task);
+        } catch (RuntimeException e) {
+            throw Fatal.stop("cannot keep this disk witnessed", e);
+        }
+    }
+
+    private boolean runIfOpen(Runnable task) {
+        running.readLock().lock();
+        try {
+            boolean wasOpen = isOpen;
+            if (wasOpen) {
+                task.run();
+            }
+            return wasOpen;
+        } finally {
+            running.readLock().unlock();
+        }
+    }
+}

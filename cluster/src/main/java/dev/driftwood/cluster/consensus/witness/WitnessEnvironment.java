@@ -1,0 +1,56 @@
+package dev.driftwood.cluster.consensus.witness;
+
+import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.RecallRequest;
+import dev.driftwood.cluster.consensus.wire.Recollection;
+import dev.driftwood.cluster.consensus.wire.Testify;
+import dev.driftwood.cluster.consensus.wire.Witnessed;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.transport.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Everything that the {@link WitnessProtocol} needs from the node that it runs on: a clock, timers, the network and the
+ * disk. Callbacks may run on any thread, and none runs once the node has stopped. Only {@link #sync} may block its caller
+ * or call back before it returns.
+ */
+public interface WitnessEnvironment {
+    NodeId self();
+
+    /** This node's copy of the cluster map, which may be stale. */
+    ClusterMap map();
+
+    /** How far each running replica has got. This may take the replicas' locks, so the caller must hold none. */
+    List<Progress> replicas();
+
+    /** Gives up this member's identity, because its disk is an old copy. The node stops using it at once. */
+    void retire(String evidence);
+
+    long nanoTime();
+
+    void schedule(Duration delay, Runnable task);
+
+    /** The reply is empty if the call failed or timed out. */
+    void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply);
+
+    /** The reply is empty if the call failed or timed out. */
+    void recall(Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply);
+
+    /** Calls back only if the machine answers that nothing listens there. */
+    void probePort(Address at, Duration timeout, Runnable onClosed);
+
+    /** The value that was last synced under this name. */
+    Optional<byte[]> read(String file);
+
+    /** Replaces a small file, and calls back once the value would survive a power cut. Writes keep their order. */
+    void sync(String file, byte[] value, Runnable onSynced);
+
+    /** The time until the next multiple of the interval, so that all periodic work wakes an idle node together. */
+    default Duration untilNextMultipleOf(Duration interval) {
+        return interval.minusNanos(Math.floorMod(nanoTime(), interval.toNanos()));
+    }
+}
