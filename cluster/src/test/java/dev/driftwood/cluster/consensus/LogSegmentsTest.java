@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +39,10 @@ class LogSegmentsTest {
         cluster = new TestCluster(folder, 5);
         first = cluster.node(0);
         others = List.of(cluster.node(1), cluster.node(2));
+        // The other two nodes are there to be witnesses, so that these three can be restarted in any order.
+        others.forEach(node -> cluster.foundAnotherShard(node, cluster.node(3), cluster.node(4)));
+        cluster.runUntil(() -> Stream.of(0, 1, 2)
+                .allMatch(number -> cluster.node(number).witnesses().size() == 4));
         cluster.settle();
         first.append("saved");
     }

@@ -10,6 +10,7 @@ import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ class OldDisksTest {
     @Test
     void aWholeClusterStartsAgainWithoutOneOfItsWitnesses() throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
+            cluster.spreadShardsOverFourNodes();
             cluster.settle();
             cluster.node(0).append("saved");
             cluster.close();
@@ -50,6 +52,7 @@ class OldDisksTest {
     @Test
     void aRunningNodeThatHasLostItsWitnessesGoesOnAtAnOperatorsWord() throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
+            cluster.spreadShardsOverFourNodes();
             cluster.settle();
             List<Node> survivors = List.of(cluster.node(0), cluster.node(1));
             cluster.runUntil(() -> survivors.stream().allMatch(cluster.node(3)::hasWitnessed));
@@ -63,6 +66,22 @@ class OldDisksTest {
             }
 
             assertThat(survivors.getFirst().append("saved")).isOne();
+        }
+    }
+
+    @Test
+    void aNodeThatHoldsNoShardIsNeededByNobody() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            cluster.settle();
+            cluster.node(2).stop();
+            cluster.node(3).stop();
+
+            await("the shard's majority outlasts its leases")
+                    .atMost(TestCluster.PATIENCE)
+                    .during(WitnessProtocol.LEASE.plusSeconds(1))
+                    .until(() -> cluster.node(0).groups().isReady()
+                            && cluster.node(1).groups().isReady());
+            assertThat(cluster.node(0).append("saved")).isOne();
         }
     }
 
@@ -124,6 +143,7 @@ class OldDisksTest {
     @Test
     void anEmptyDiskDoesNotAnswerForTheWitnessThatItReplaced() throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
+            cluster.spreadShardsOverFourNodes();
             cluster.settle();
             Node node = cluster.node(0);
             Node emptied = cluster.node(1);
@@ -166,7 +186,7 @@ class OldDisksTest {
             absent.stop();
             node.start().append("second");
             Node successor = cluster.startAnother();
-            cluster.publish();
+            cluster.foundAnotherShard(node, emptied, successor);
             cluster.runUntil(() -> successor.hasWitnessed(node));
             cluster.close();
             FileTree.delete(node.folder);
@@ -191,6 +211,7 @@ class OldDisksTest {
     @Test
     void witnessesThatWereDeclaredLostCannotReturnAndUndoAWrite() throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
+            cluster.spreadShardsOverFourNodes();
             cluster.settle();
             Node node = cluster.node(0);
             Node peer = cluster.node(2);

@@ -109,6 +109,10 @@ class SplitsTest {
     @ParameterizedTest
     @CsvSource({"FROZEN, false", "SEEDED, false", "CHILD_ELECTED, false", "FROZEN, true", "SEEDED, true"})
     void anyMajorityFinishesIt(Step step, boolean allStop) throws Exception {
+        if (allStop) {
+            // Two of the three can start by themselves only if the fourth node is their witness.
+            cluster.spreadShardsOverFourNodes();
+        }
         split();
         until(() -> step.isReachedBy(a));
         (allStop ? List.of(a, b, c) : List.of(a)).parallelStream().forEach(Node::stop);

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class TestCluster implements AutoCloseable {
     static final ShardId SHARD = new ShardId(1);
     static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int FIRST_BYSTANDER = 1000;
     private static final long MEMORY_BYTES = 32 << 20;
 
     /** Loopback addresses of its own, so that a stopped node's port is still free when it starts again. */
@@ -51,6 +52,7 @@ final class TestCluster implements AutoCloseable {
 
     private final List<Node> nodes = new ArrayList<>();
     private final List<Split> splits = new ArrayList<>();
+    private final List<Group> bystanders = new ArrayList<>();
     private final Path folder;
     private final Thrift thrift;
     private int started;
@@ -92,6 +94,21 @@ final class TestCluster implements AutoCloseable {
         node.stop();
         nodes.remove(node);
         publish();
+    }
+
+    /** Founds a shard that has no keys. A node is a witness only if it votes in some shard. */
+    void foundAnotherShard(Node... voters) {
+        var id = new ShardId(FIRST_BYSTANDER + bystanders.size());
+        bystanders.add(Group.founded(id, Arrays.stream(voters).map(Node::id).toList()));
+        publish();
+    }
+
+    /** Gives every three of four nodes a shard, as the planner does. Each then has the other three as its witnesses. */
+    void spreadShardsOverFourNodes() {
+        foundAnotherShard(node(3), node(0), node(1));
+        foundAnotherShard(node(3), node(0), node(2));
+        foundAnotherShard(node(3), node(1), node(2));
+        runUntil(() -> nodes.stream().allMatch(node -> node.witnesses().size() == 3));
     }
 
     void want(Node leader, Node... others) {
@@ -157,6 +174,7 @@ final class TestCluster implements AutoCloseable {
             shards.add(new Shard(split.child(), split.range().first()));
             groups.add(Group.founded(split.child(), List.copyOf(split.founders().voters())));
         }
+        groups.addAll(bystanders);
         var map = new ClusterMap(1, ++epoch, members, shards, groups);
         nodes.stream().filter(Node::isRunning).forEach(node -> node.life().maps.offer(map));
     }
@@ -238,6 +256,10 @@ final class TestCluster implements AutoCloseable {
 
         boolean hasWitnessed(Node subject) {
             return Files.exists(life().identity.stateDir().resolve("witnessed/" + subject.id()));
+        }
+
+        List<NodeId> witnesses() {
+            return groups().witnesses().confirmed();
         }
 
         boolean hasRetired() {

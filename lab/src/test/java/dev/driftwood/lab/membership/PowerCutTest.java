@@ -39,11 +39,12 @@ class PowerCutTest {
                 .isEqualTo(before);
     }
 
-    /** It takes six nodes, so that those who return still find most of the witnesses of their disks. */
+    /** It takes six storage nodes, so that those who return still find most of the witnesses of their disks. */
     @Test
     void nodesStartAndServeWhileTheMapHasNoMajority() {
-        LocalCluster cluster = LAB.start(ClusterSpec.of(4, 2));
-        ClusterStatus before = new Operator(cluster.node("s0")).awaitSettledOn("s0", "s1", "s2", "s3");
+        LocalCluster cluster = LAB.start(ClusterSpec.of(6, 0).withRacks(3));
+        ClusterStatus before = new Operator(cluster.node("s0")).awaitSettledOn("s0", "s1", "s2", "s3", "s4", "s5");
+        assertThat(before.mapGroup()).hasSize(3);
         List<String> away = before.mapGroup().subList(0, 2);
         List<LabNode> back = cluster.nodes().stream()
                 .filter(node -> !away.contains(node.name()))
