@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
+import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.continuation.wire.PreparedModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -55,12 +57,27 @@ public final class Guests {
     }
 
     public static byte[] assemble(String text) {
-        return output(text.getBytes(UTF_8), "wat2wasm", "--enable-all", "--no-check", "-", "--output=-");
+        return output(
+                text.getBytes(UTF_8), "wat2wasm", "--enable-all", "--no-check", "--debug-names", "-", "--output=-");
     }
 
     public static byte[] prepare(byte[] wasm) {
         try {
             return Preparation.inThisProcess(wasm);
+        } catch (InvalidModuleException | IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** The same module, with every function split for the JVM engine into pieces of a few instructions. */
+    public static byte[] splitEverywhere(byte[] prepared) {
+        try {
+            var module = PreparedModule.parseFrom(prepared);
+            var engine = new JvmEngine(new SplitThresholds(0, 400));
+            return module.toBuilder()
+                    .putCompiled(engine.name(), engine.compile(module.getWasm().toByteArray()))
+                    .build()
+                    .toByteArray();
         } catch (InvalidModuleException | IOException e) {
             throw new AssertionError(e);
         }

@@ -59,12 +59,16 @@ public final class InvocationService implements AutoCloseable {
     private static final int SPILL_OVER_MEMORY = 8;
     private static final Duration TICK = Duration.ofMillis(200);
 
-    /** @param memoryBytes the budget for guest memory, continuations in transit, read buffers and waiting clients */
+    /**
+     * @param memoryBytes the budget for guest memory, continuations in transit, read buffers and waiting clients
+     * @param compilerBytes what compilers may use before they borrow from that budget
+     */
     public record Settings(
             Policy placement,
             EngineChoice engine,
             boolean reuse,
             long memoryBytes,
+            long compilerBytes,
             int cores,
             Path spillFolder,
             Retention retention) {}

@@ -12,4 +12,7 @@ public interface Host {
 
     /** {@code memory.grow}: the size before, or -1. The count is unsigned. */
     int growMemory(int pages);
+
+    /** The running functions are about to keep this much on the JVM's heap, in all. It throws if they may not. */
+    void reserveFrames(long bytes);
 }

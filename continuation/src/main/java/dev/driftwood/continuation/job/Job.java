@@ -7,21 +7,54 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalInt;
 
-/** Child processes with a time limit and a private folder, none of which outlives the job. */
+/**
+ * Child processes with a private folder, a time limit and a memory limit, none of which outlives the job.
+ *
+ * <p>Nobody can tell from a module how much memory a compiler will need for it. So a command's processes are measured
+ * while they run, and the job keeps a lease on its {@link JobMemory} that stays ahead of them. If they outgrow the
+ * limit, they are killed and the module is refused. If the budget only has no more at the moment, they are killed too,
+ * and the command is run again once a larger lease can be had at its start. A job holds nothing while it waits, so
+ * jobs cannot deadlock. Every command must therefore be safe to run twice.
+ */
 public final class Job implements AutoCloseable {
     public static final Duration TIME_LIMIT = Duration.ofMinutes(5);
     public static final int COMMAND_NOT_FOUND = 127;
 
     private static final int MAX_COMPLAINT_BYTES = 500;
 
-    private final Path folder = Files.createTempDirectory("driftwood-prepare");
+    /** Intervals between two measurements, and between two attempts to take memory. */
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
 
-    public Job() throws IOException {}
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    /** About what a process can touch between two measurements. */
+    private static final long HEADROOM_BYTES = 32 << 20;
+
+    private final Path folder = Files.createTempDirectory("driftwood-prepare");
+    private final JobMemory memory;
+
+    private final List<JobMemory.Lease> leases = new ArrayList<>();
+    private long leasedBytes;
+
+    public Job() throws IOException {
+        this(JobMemory.UNBUDGETED);
+    }
+
+    public Job(JobMemory memory) throws IOException {
+        this.memory = memory;
+    }
 
     public Path file(String name) {
         return folder.resolve(name);
+    }
+
+    public long memoryLimitBytes() {
+        return memory.limitBytes();
     }
 
     /** Returns the exit status. */
@@ -29,24 +62,33 @@ public final class Job implements AutoCloseable {
         return run(command, TIME_LIMIT);
     }
 
+    /** The limit applies to running the command, and separately to waiting for its memory. */
     public int run(ProcessBuilder command, Duration limit) throws IOException, InvalidModuleException {
-        Process process = command.redirectErrorStream(true)
-                .redirectOutput(file("log").toFile())
-                .start();
+        command.redirectErrorStream(true).redirectOutput(file("log").toFile());
         try {
-            if (!process.waitFor(limit)) {
-                throw new InvalidModuleException("it takes over " + limit.toMinutes() + " minutes to prepare");
+            long wantedBytes = 2 * HEADROOM_BYTES;
+            while (true) {
+                awaitLease(wantedBytes, limit);
+                OptionalInt status = runWhileLeased(command, limit);
+                if (status.isPresent()) {
+                    return status.getAsInt();
+                }
+                wantedBytes = leasedBytes + leasedBytes / 2;
+                releaseLeases();
             }
-            return process.exitValue();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while preparing a module");
         } finally {
-            if (process.isAlive()) {
-                process.descendants().forEach(ProcessHandle::destroyForcibly);
-                process.destroyForcibly();
-            }
+            releaseLeases();
         }
+    }
+
+    /** The refusal for a module that a command ran out of memory on. */
+    public InvalidModuleException tooMuchMemory() {
+        return new InvalidModuleException(
+                "it takes too much memory to compile: this node allows " + (memory.limitBytes() >> 20)
+                        + " MiB. Make its longest functions shorter, or deploy it to a larger node");
     }
 
     /** The beginning of what the process printed. */
@@ -63,5 +105,53 @@ public final class Job implements AutoCloseable {
                 Files.deleteIfExists(file);
             }
         }
+    }
+
+    /** Empty if the processes were killed because their lease could not grow. */
+    private OptionalInt runWhileLeased(ProcessBuilder command, Duration limit)
+            throws IOException, InvalidModuleException, InterruptedException {
+        try (var processes = new ProcessTree(command)) {
+            for (long samples = limit.dividedBy(SAMPLE_INTERVAL); samples > 0; samples--) {
+                if (processes.root().waitFor(SAMPLE_INTERVAL)) {
+                    return OptionalInt.of(processes.root().exitValue());
+                }
+                long usedBytes = processes.memoryBytes();
+                if (usedBytes > memory.limitBytes()) {
+                    throw tooMuchMemory();
+                }
+                if (!tryExtendLease(usedBytes + HEADROOM_BYTES)) {
+                    return OptionalInt.empty();
+                }
+            }
+            throw new InvalidModuleException("it takes over " + limit.toMinutes() + " minutes to prepare");
+        }
+    }
+
+    private void awaitLease(long bytes, Duration patience) throws InterruptedException, JobMemory.Unavailable {
+        for (long retries = patience.dividedBy(RETRY_INTERVAL); !tryExtendLease(bytes); retries--) {
+            if (retries == 0) {
+                throw new JobMemory.Unavailable(bytes);
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    private boolean tryExtendLease(long totalBytes) {
+        long missing = Math.min(totalBytes, memory.limitBytes()) - leasedBytes;
+        if (missing <= 0) {
+            return true;
+        }
+        var lease = memory.tryTake(missing);
+        if (lease.isPresent()) {
+            leases.add(lease.get());
+            leasedBytes += missing;
+        }
+        return lease.isPresent();
+    }
+
+    private void releaseLeases() {
+        leases.forEach(JobMemory.Lease::close);
+        leases.clear();
+        leasedBytes = 0;
     }
 }

@@ -4,20 +4,16 @@ import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.host.Imports;
 import dev.driftwood.continuation.job.Job;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import run.endive.wasm.Encoding;
-import run.endive.wasm.Parser;
-import run.endive.wasm.WasmWriter;
-import run.endive.wasm.types.RawSection;
-import run.endive.wasm.types.SectionId;
 
 /** Has Binaryen rewrite a module so that its call stack can be unwound into memory and wound up again. */
 final class Asyncify {
-    private static final long ADDRESS_SPACE_BYTES = 4L << 30;
+    /** For its libraries and its threads' arenas. This limit only matters if the node dies and nobody watches the job. */
+    private static final long SPARE_ADDRESS_SPACE_BYTES = 2L << 30;
+
+    private static final long MAX_OUTPUT_BYTES = 8L * Preparation.MAX_MODULE_BYTES;
     private static final int MAX_THREADS = 8;
 
     private static final List<String> OPTIONS = List.of(
@@ -39,40 +35,25 @@ final class Asyncify {
 
     private Asyncify() {}
 
-    static byte[] apply(byte[] wasm) throws InvalidModuleException, IOException {
-        try (var job = new Job()) {
-            Path input = Files.write(job.file("plain.wasm"), withoutCustomSections(wasm, true));
-            Path output = job.file("pausable.wasm");
-            var command = new ArrayList<>(List.of("prlimit", "--as=" + ADDRESS_SPACE_BYTES, "--core=0"));
-            command.add("--cpu=" + Job.TIME_LIMIT.toSeconds() * MAX_THREADS);
-            command.addAll(List.of("wasm-opt", input.toString(), "-o", output.toString()));
-            command.addAll(OPTIONS);
-            var process = new ProcessBuilder(command);
-            int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-            process.environment().put("BINARYEN_CORES", String.valueOf(threads));
-            int status = job.run(process);
-            if (status == Job.COMMAND_NOT_FOUND) {
-                throw new IOException("wasm-opt is missing: install the package binaryen");
-            }
-            if (status != 0) {
-                throw new InvalidModuleException("Binaryen could not make it able to pause: " + job.complaint());
-            }
-            return Files.readAllBytes(output);
+    /** The input must have no custom section but names: others would switch on features, or be carried along. */
+    static void apply(Job job, Path input, Path output) throws InvalidModuleException, IOException {
+        var command = new ArrayList<>(List.of("prlimit", "--core=0", "--fsize=" + MAX_OUTPUT_BYTES));
+        command.add("--as=" + (job.memoryLimitBytes() + SPARE_ADDRESS_SPACE_BYTES));
+        command.add("--cpu=" + Job.TIME_LIMIT.toSeconds() * MAX_THREADS);
+        command.addAll(List.of("wasm-opt", input.toString(), "-o", output.toString()));
+        command.addAll(OPTIONS);
+        var process = new ProcessBuilder(command);
+        int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+        process.environment().put("BINARYEN_CORES", String.valueOf(threads));
+        int status = job.run(process);
+        if (status == Job.COMMAND_NOT_FOUND) {
+            throw new IOException("wasm-opt is missing: install the package binaryen");
         }
-    }
-
-    /** They would let a module switch on features, or make Binaryen carry its debugging information. */
-    static byte[] withoutCustomSections(byte[] wasm, boolean keepNames) {
-        var stripped = new WasmWriter();
-        Parser.parseWithoutDecoding(wasm, section -> {
-            if (section.sectionId() != SectionId.CUSTOM || (keepNames && holdsNames((RawSection) section))) {
-                stripped.writeSection((RawSection) section);
-            }
-        });
-        return stripped.bytes();
-    }
-
-    private static boolean holdsNames(RawSection custom) {
-        return Encoding.readName(ByteBuffer.wrap(custom.contents())).equals("name");
+        if (status != 0 && job.complaint().contains("bad_alloc")) {
+            throw job.tooMuchMemory();
+        }
+        if (status != 0) {
+            throw new InvalidModuleException("Binaryen could not make it able to pause: " + job.complaint());
+        }
     }
 }

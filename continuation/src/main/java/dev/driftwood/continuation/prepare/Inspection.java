@@ -1,12 +1,18 @@
 package dev.driftwood.continuation.prepare;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.binary.BinaryModule.Batch;
+import dev.driftwood.continuation.binary.Opcodes;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Imports;
+import dev.driftwood.continuation.memory.Range;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +33,7 @@ import run.endive.wasm.types.Import;
 import run.endive.wasm.types.Instruction;
 import run.endive.wasm.types.MemoryLimits;
 import run.endive.wasm.types.OpCode;
+import run.endive.wasm.types.SectionId;
 import run.endive.wasm.types.ValType;
 
 /**
@@ -37,6 +44,10 @@ final class Inspection {
     private static final int MAX_TABLE_ENTRIES = 100_000;
     private static final int MAX_GLOBALS = 10_000;
     private static final int MAX_PARAMETERS = 100;
+    private static final int MAX_DATA_SEGMENTS = 100_000;
+
+    /** Every node that runs the function keeps each page that holds any data, however little. */
+    private static final int MAX_IMAGE_BYTES = 2 * Preparation.MAX_MODULE_BYTES;
 
     private static final Pattern SUPPORTED_OPCODE = Pattern.compile("(?!.*ATOMIC)([IF](32|64)_.*|LOCAL_.*|GLOBAL_.*"
             + "|UNREACHABLE|NOP|BLOCK|LOOP|IF|ELSE|END|BR|BR_IF|BR_TABLE|RETURN|CALL|CALL_INDIRECT|DROP|SELECT|SELECT_T"
@@ -48,19 +59,46 @@ final class Inspection {
 
     private Inspection() {}
 
-    static WasmModule parse(byte[] wasm) throws InvalidModuleException {
-        WasmModule module;
+    static BinaryModule sectionsOf(byte[] wasm) throws InvalidModuleException {
         try {
-            module = Parser.parse(wasm);
-        } catch (RuntimeException | AssertionError e) {
-            throw new InvalidModuleException("it is not valid WebAssembly: " + e.getMessage(), e);
+            var module = BinaryModule.of(wasm);
+            module.bodies();
+            return module;
+        } catch (IllegalArgumentException e) {
+            throw notValid(e);
         }
-        checkImports(module);
-        checkStart(module);
-        checkMemory(module);
-        checkState(module);
-        checkCode(module);
-        return module;
+    }
+
+    /** Returns the module without the bodies of its functions, which are parsed a batch at a time and then dropped. */
+    static WasmModule check(BinaryModule module) throws InvalidModuleException {
+        WasmModule declarations = parse(module, Batch.NONE);
+        checkImports(declarations);
+        checkStart(declarations);
+        checkMemory(declarations);
+        checkState(declarations);
+        checkTypes(declarations);
+        for (Batch batch : module.batches()) {
+            checkCode(parse(module, batch));
+        }
+        checkBlocks(module, declarations);
+        return declarations;
+    }
+
+    static int functionCount(WasmModule module) {
+        return module.importSection().importCount() + module.functionSection().functionCount();
+    }
+
+    private static WasmModule parse(BinaryModule module, Batch batch) throws InvalidModuleException {
+        try {
+            return Parser.parse(
+                    module.without(SectionId.CUSTOM).withOnlyBodiesOf(batch).bytes());
+        } catch (RuntimeException | AssertionError e) {
+            throw notValid(e);
+        }
+    }
+
+    private static InvalidModuleException notValid(Throwable why) {
+        return new InvalidModuleException("it is not valid WebAssembly: " + why.getMessage(), why);
     }
 
     static String nameOf(Import wanted) {
@@ -124,10 +162,18 @@ final class Inspection {
                 initialBytes <= Limits.MAX_MEMORY_BYTES,
                 "it starts with " + (initialBytes >> 20) + " MiB of memory, and the most is "
                         + (Limits.MAX_MEMORY_BYTES >> 20));
+        require(
+                module.dataSection().dataSegmentCount() <= MAX_DATA_SEGMENTS,
+                "it has more than " + MAX_DATA_SEGMENTS + " data segments");
+        var pagesWithData = new BitSet();
         for (DataSegment segment : module.dataSection().dataSegments()) {
             long end = Integer.toUnsignedLong(addressOf(segment)) + segment.data().length;
             require(end <= initialBytes, "a data segment lies outside its memory");
+            pagesWithData.set(addressOf(segment) / Range.PAGE_BYTES, (int) Math.ceilDiv(end, Range.PAGE_BYTES));
         }
+        require(
+                pagesWithData.cardinality() <= MAX_IMAGE_BYTES / Range.PAGE_BYTES,
+                "its data is scattered over more than " + (MAX_IMAGE_BYTES >> 20) + " MiB of pages");
     }
 
     private static void checkState(WasmModule module) throws InvalidModuleException {
@@ -148,13 +194,16 @@ final class Inspection {
         }
     }
 
-    private static void checkCode(WasmModule module) throws InvalidModuleException {
+    private static void checkTypes(WasmModule module) throws InvalidModuleException {
         for (FunctionType type : module.typeSection().types()) {
             require(type != null, "it uses garbage-collected types");
             require(type.params().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " parameters");
             requireNumbers(type.params());
             requireNumbers(type.returns());
         }
+    }
+
+    private static void checkCode(WasmModule module) throws InvalidModuleException {
         for (FunctionBody body : module.codeSection().functionBodies()) {
             for (Instruction instruction : body.instructions()) {
                 if (!SUPPORTED.contains(instruction.opcode())) {
@@ -163,6 +212,22 @@ final class Inspection {
                 }
             }
             requireNumbers(body.localTypes());
+        }
+    }
+
+    /** Binaryen rejects a block or an {@code if} with parameters, and silently changes what a loop with them does. */
+    private static void checkBlocks(BinaryModule module, WasmModule declarations) throws InvalidModuleException {
+        for (ByteString body : module.bodies()) {
+            for (int type : Opcodes.blockTypesIn(body)) {
+                require(
+                        type < declarations.typeSection().typeCount()
+                                && declarations
+                                        .typeSection()
+                                        .getType(type)
+                                        .params()
+                                        .isEmpty(),
+                        "it has a block, a loop or an if that takes parameters; build it without multi-value blocks");
+            }
         }
     }
 

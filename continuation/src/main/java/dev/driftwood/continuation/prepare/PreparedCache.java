@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.wire.PreparedModule;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,10 +31,14 @@ public record PreparedCache(Path folder) {
     }
 
     public byte[] prepare(byte[] wasm) throws InvalidModuleException, IOException {
+        return prepare(wasm, JobMemory.UNBUDGETED);
+    }
+
+    public byte[] prepare(byte[] wasm, JobMemory memory) throws InvalidModuleException, IOException {
         return remembered(
                 Preparation.sha256(wasm),
                 Preparation.FORMAT + "." + new JvmEngine().name(),
-                () -> Preparation.inOwnProcess(wasm));
+                () -> Preparation.inOwnProcesses(wasm, memory));
     }
 
     public ByteString compile(Engine engine, PreparedModule module) throws InvalidModuleException, IOException {

@@ -7,6 +7,7 @@ import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.Preparation;
@@ -40,18 +41,23 @@ public final class FunctionRuntime {
     }
 
     /**
-     * Validates a plain {@code wasm32-wasi} module, makes it able to pause, and compiles it. This takes seconds, in a
-     * child process, so do it once for each version and store the result.
+     * Validates a plain {@code wasm32-wasi} module, makes it able to pause, and compiles it. This takes seconds, in
+     * child processes, so do it once for each version and store the result.
      *
-     * @throws UncheckedIOException if this machine is at fault, as when Binaryen is missing
+     * @throws UncheckedIOException if this machine is at fault, as when Binaryen is missing or the memory is taken
      */
-    public byte[] prepare(byte[] wasm) throws InvalidModuleException {
+    public byte[] prepare(byte[] wasm, JobMemory memory) throws InvalidModuleException {
         Optional<PreparedCache> cache = PreparedCache.ofThisProcess();
         try {
-            return cache.isPresent() ? cache.get().prepare(wasm) : Preparation.inOwnProcess(wasm);
+            return cache.isPresent() ? cache.get().prepare(wasm, memory) : Preparation.inOwnProcesses(wasm, memory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** For a process that is not a node, and has no budget for compilers. */
+    public byte[] prepare(byte[] wasm) throws InvalidModuleException {
+        return prepare(wasm, JobMemory.UNBUDGETED);
     }
 
     /**

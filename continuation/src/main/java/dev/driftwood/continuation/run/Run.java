@@ -47,6 +47,7 @@ final class Run {
     byte[] stack = NO_STACK;
     long cpuNanos;
     private @Nullable Effect unwindingFor;
+    private long reservedFrameBytes;
 
     Run(
             Program program,
@@ -148,6 +149,15 @@ final class Run {
         reservation.take(moreBytes);
         sandbox.growTo(size);
         return true;
+    }
+
+    /** The reservation doubles, so that a deep recursion seldom asks. It is kept until the run ends or moves. */
+    void reserveFrames(long bytes) {
+        if (bytes > reservedFrameBytes) {
+            long more = Math.max(bytes - reservedFrameBytes, reservedFrameBytes);
+            reservation.takeOnHeap(more);
+            reservedFrameBytes += more;
+        }
     }
 
     static String beyondMemory(Limits limits) {

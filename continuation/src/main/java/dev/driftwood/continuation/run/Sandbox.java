@@ -151,6 +151,11 @@ final class Sandbox implements Host {
         return tenant().grow(Integer.toUnsignedLong(pages) * WASM_PAGE_BYTES) ? before : -1;
     }
 
+    @Override
+    public void reserveFrames(long bytes) {
+        tenant().reserveFrames(bytes);
+    }
+
     /** One host call can take as long as a whole loop, and the engines do not poll between two of them. */
     private void poll() {
         if (guest.isStopped()) {

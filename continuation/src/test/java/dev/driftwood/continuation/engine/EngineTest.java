@@ -27,7 +27,7 @@ import run.endive.wasm.Parser;
 
 /**
  * Holds each engine to WebAssembly's rules, without Binaryen in between. Padding makes each function small
- * enough to be expanded in line, too large for that, or too large for the JVM altogether.
+ * enough to be expanded in line, too large for that, or so large that it must be split.
  */
 class EngineTest {
     private static final int MEMORY_BYTES = 4 << 16;
@@ -47,7 +47,7 @@ class EngineTest {
     private final MemorySegment memory = Arena.ofAuto().allocate(2L * MEMORY_BYTES, 8);
 
     @ParameterizedTest
-    @CsvSource({"jvm, 0", "jvm, 2000", "native, 0"})
+    @CsvSource({"jvm, 0", "jvm, 2000", "jvm, 8000", "native, 0"})
     void everyOperationAgreesWithEndivesInterpreter(String engine, int padding) throws InvalidModuleException {
         var functions = new StringBuilder();
         var calls = new StringBuilder();
@@ -232,6 +232,9 @@ class EngineTest {
             public int growMemory(int pages) {
                 return -1;
             }
+
+            @Override
+            public void reserveFrames(long bytes) {}
         });
         guest.setAccessibleBytes(MEMORY_BYTES);
         return guest;

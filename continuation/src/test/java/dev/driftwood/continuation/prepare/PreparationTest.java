@@ -3,9 +3,12 @@ package dev.driftwood.continuation.prepare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.run.FunctionRuntime;
@@ -14,14 +17,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import run.endive.wasm.WasmWriter;
 import run.endive.wasm.types.SectionId;
 
 class PreparationTest {
     private static final String START = "(func (export \"_start\"))";
+
+    private static final String PAUSE = """
+            (import "driftwood" "stat" (func $stat (param i32 i32 i32) (result i32))) (memory 1)
+            (func $pause (drop (call $stat (i32.const 0) (i32.const 0) (i32.const 16))))""";
 
     private final FunctionRuntime runtime = new FunctionRuntime();
 
@@ -41,7 +50,8 @@ class PreparationTest {
             (func (drop (v128.const i64x2 0 0)))                              | without SIMD
             (global (mut externref) (ref.null extern))                        | reference values
             (func (result i32) (i64.const 0))                                 | not valid WebAssembly
-            (func (export "asyncify_start_unwind"))                           | Binaryen could not
+            (func (i32.const 1) (loop (param i32) (drop)))                    | takes parameters
+            (func (i32.const 1) (block (param i32) (drop)))                   | takes parameters
             """)
     void aModuleThatCannotBeAFunctionIsRejectedWithTheReason(String fields, String reason) {
         byte[] wasm = Guests.assemble("(module " + fields + START + ")");
@@ -53,7 +63,8 @@ class PreparationTest {
 
     @Test
     void noPrefixOfAModuleIsAccepted() {
-        byte[] wasm = Guests.assemble("(module (memory 1) (func (export \"_start\") (drop (i32.const 1))))");
+        byte[] named = Guests.assemble("(module (memory 1) (func (export \"_start\") (drop (i32.const 1))))");
+        byte[] wasm = BinaryModule.of(named).without(SectionId.CUSTOM).bytes();
         for (int length = 0; length < wasm.length; length++) {
             byte[] prefix = Arrays.copyOf(wasm, length);
 
@@ -83,11 +94,60 @@ class PreparationTest {
         var bomb = new WasmWriter();
         bomb.writeSection(SectionId.TYPE, new byte[] {1, 0x60, 0, 0});
         bomb.writeSection(SectionId.FUNCTION, types.toByteArray());
+        bomb.writeSection(SectionId.EXPORT, new byte[] {1, 6, '_', 's', 't', 'a', 'r', 't', 0, 0});
         bomb.writeSection(SectionId.CODE, bodies.toByteArray());
 
         assertThatExceptionOfType(InvalidModuleException.class)
                 .isThrownBy(() -> runtime.prepare(bomb.bytes()))
                 .withMessageContaining("too much memory");
+    }
+
+    /** Asyncify saves every live local at every call, and needs gigabytes to work out which those are. */
+    @Test
+    void aSmallModuleThatWouldFillBinaryensMemoryIsRejectedAtTheNodesLimit() {
+        var start = new StringBuilder("(local" + " i32".repeat(4_000) + ")");
+        IntStream.range(0, 4_000).forEach(i -> start.append("(local.set %d (i32.load (i32.const %1$d)))".formatted(i)));
+        start.append("(call $pause)".repeat(40_000));
+        IntStream.range(0, 4_000)
+                .forEach(i -> start.append("(i32.store (i32.const %d) (local.get %1$d))".formatted(i)));
+        byte[] wasm = Guests.assemble("(module %s (func (export \"_start\") %s))".formatted(PAUSE, start));
+
+        assertThatExceptionOfType(InvalidModuleException.class)
+                .isThrownBy(() -> runtime.prepare(wasm, JobMemory.upTo(200 << 20)))
+                .withMessageContaining("too much memory to compile: this node allows 200 MiB");
+    }
+
+    @Test
+    void aFewBytesOfDataCannotBeSpreadOverHundredsOfMegabytes() {
+        var data = new StringBuilder();
+        IntStream.range(0, 20_000).forEach(page -> data.append("(data (i32.const %d) \"x\")".formatted(4096 * page)));
+
+        assertThatExceptionOfType(InvalidModuleException.class)
+                .isThrownBy(
+                        () -> Preparation.inThisProcess(Guests.assemble("(module (memory 8000)" + data + START + ")")))
+                .withMessageContaining("scattered");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "__asyncify_unwind",
+                "__asyncify_get_call_index",
+                "__asyncify_check_call_index",
+                "asyncify_start_unwind",
+                "f1"
+            })
+    void namesThatMeanSomethingToBinaryenMeanNothingHere(String name) {
+        BothEngines function = Guests.wat("""
+                (module %s
+                  (func $%s (export "%2$s") (param i32) (loop (br_if 0 (i32.load (i32.const 100)))) (call $pause)
+                    (if (local.get 0) (then (unreachable))))
+                  (func (export "_start") (call $%2$s (i32.load (i32.const 100))) (call $%2$s (memory.size))))""".formatted(PAUSE, name));
+
+        var result = LocalRunner.moving(function, new LocalObjects()).run("{}");
+
+        assertThat(result.effects()).hasSize(2);
+        assertThat(result.outcome().stderr()).startsWith("    at " + name + "\n");
     }
 
     @Test

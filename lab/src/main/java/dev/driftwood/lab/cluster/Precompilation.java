@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Compiles the shipped functions to native code once for the checkout, on every core. A lab's node would do it on one
- * core and at the lowest priority, for minutes, and a short-lived cluster would be gone before it had finished.
+ * Prepares and compiles the shipped functions once for the checkout, on every core. A lab's node would take minutes over
+ * that, and a small one would not have the memory.
  */
 final class Precompilation {
     private static final int MODULES_AT_ONCE = 2;
@@ -26,22 +26,18 @@ final class Precompilation {
     private Precompilation() {}
 
     static synchronized void runFor(ClusterSpec spec) {
-        if ("jvm".equalsIgnoreCase(spec.settings().get("engine"))) {
-            return;
-        }
-        Optional<String> hindrance = NativeEngine.whyItCannotCompile();
-        if (hindrance.isPresent()) {
-            System.err.println("driftwood: functions will run on the slower JVM engine, because " + hindrance.get());
-            return;
-        }
+        boolean toNativeCode = !"jvm".equalsIgnoreCase(spec.settings().get("engine")) && canCompile();
         PreparedCache cache = Checkout.preparedCache();
         Path lock = Folders.create(cache.folder()).resolve("lock");
         var notice = CompletableFuture.runAsync(
-                () -> System.err.println("driftwood: compiling the shipped functions to native code, once"),
+                () -> System.err.println("driftwood: compiling the shipped functions, once"),
                 CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
         try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = file.lock()) {
-            Parallel.map(Checkout.shippedFunctions().values(), MODULES_AT_ONCE, module -> compile(cache, module));
+            Parallel.map(
+                    Checkout.shippedFunctions().values(),
+                    MODULES_AT_ONCE,
+                    module -> compile(cache, module, toNativeCode));
         } catch (IOException e) {
             throw new LabException("cannot lock " + lock + ": " + e.getMessage(), e);
         } finally {
@@ -49,10 +45,20 @@ final class Precompilation {
         }
     }
 
-    private static Path compile(PreparedCache cache, Path module) {
+    private static boolean canCompile() {
+        Optional<String> hindrance = NativeEngine.whyItCannotCompile();
+        hindrance.ifPresent(
+                why -> System.err.println("driftwood: functions will run on the slower JVM engine, because " + why));
+        return hindrance.isEmpty();
+    }
+
+    private static Path compile(PreparedCache cache, Path module, boolean toNativeCode) {
         var engine = new NativeEngine(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), MODULES_AT_ONCE));
         try {
-            cache.compile(engine, PreparedModule.parseFrom(cache.prepare(Folders.readBytes(module))));
+            byte[] prepared = cache.prepare(Folders.readBytes(module));
+            if (toNativeCode) {
+                cache.compile(engine, PreparedModule.parseFrom(prepared));
+            }
             return module;
         } catch (InvalidModuleException | IOException e) {
             throw new LabException("cannot compile " + module + ": " + e.getMessage(), e);

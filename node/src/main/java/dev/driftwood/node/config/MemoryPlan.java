@@ -9,8 +9,8 @@ import java.util.function.ToDoubleFunction;
  * really has, and off it in what the heap leaves of the node's memory.
  *
  * <pre>
- * |------------------ heap ------------------|--------------- off the heap ---------------|
- * | unbudgeted | budgets | collector's room  | the JVM itself | idle sandboxes | budgets  |
+ * |------------------ heap ------------------|--------------------- off the heap ---------------------|
+ * | unbudgeted | budgets | collector's room  | the JVM itself | idle sandboxes | budgets | compilers  |
  * </pre>
  */
 public record MemoryPlan(long totalBytes, long heapBytes) {
@@ -45,9 +45,19 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
         return share.parts * partBytes(totalBytes, heapBytes);
     }
 
+    /** What the budgets leave off the heap, since it is usually the heap that limits them. It may be nothing. */
+    public long compilerBytes() {
+        double budgets = (double) partBytes(totalBytes, heapBytes) * parts(share -> share.mostOffHeap);
+        return offHeapBytes(totalBytes, heapBytes) - (long) budgets;
+    }
+
+    private static long offHeapBytes(long totalBytes, long heapBytes) {
+        return totalBytes - heapBytes - JVM_BYTES - heapBytes / FunctionRuntime.HEAP_OVER_IDLE_SANDBOXES;
+    }
+
     private static long partBytes(long totalBytes, long heapBytes) {
         double onHeap = BUDGETED_SHARE_OF_HEAP * (double) (heapBytes - UNBUDGETED_HEAP_BYTES);
-        long offHeap = totalBytes - heapBytes - JVM_BYTES - heapBytes / FunctionRuntime.HEAP_OVER_IDLE_SANDBOXES;
+        long offHeap = offHeapBytes(totalBytes, heapBytes);
         return (long) Math.min(
                 onHeap / parts(share -> share.mostOnHeap), (double) offHeap / parts(share -> share.mostOffHeap));
     }

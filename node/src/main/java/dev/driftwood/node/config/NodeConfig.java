@@ -106,6 +106,7 @@ public record NodeConfig(
                 file.optional(Setting.ENGINE, NodeConfig::engine).orElse(EngineChoice.NATIVE),
                 file.valueOr("on", Setting.REUSE, Values::onOrOff),
                 memory.bytesFor(Share.FUNCTIONS),
+                memory.compilerBytes(),
                 Runtime.getRuntime().availableProcessors(),
                 dataDir.resolve("spill"),
                 file.optional(Setting.KEEP_RECORDS, text -> new Retention(Values.duration(text)))

@@ -20,12 +20,13 @@ class MemoryPlanTest {
         var plan = new MemoryPlan(totalMib * MIB, heapMib * MIB);
 
         double onHeapMib = 0;
-        double offHeapMib = 0;
+        double offHeapMib = (double) plan.compilerBytes() / MIB;
         for (Share share : Share.values()) {
             onHeapMib += (double) plan.bytesFor(share) * share.mostOnHeap / MIB;
             offHeapMib += (double) plan.bytesFor(share) * share.mostOffHeap / MIB;
         }
 
+        assertThat(plan.compilerBytes()).isNotNegative();
         assertThat(onHeapMib).isLessThan(0.8 * (double) heapMib);
         assertThat((double) heapMib + offHeapMib).isLessThan((double) totalMib - 240);
     }

@@ -1,21 +1,20 @@
 package dev.driftwood.continuation.engine.aot;
 
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.binary.BinaryModule.Batch;
+import dev.driftwood.continuation.binary.Encoder;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
-import dev.driftwood.continuation.engine.Skeleton;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import run.endive.wasm.Parser;
 import run.endive.wasm.WasmModule;
-import run.endive.wasm.WasmWriter;
 import run.endive.wasm.types.ActiveElement;
 import run.endive.wasm.types.Element;
 import run.endive.wasm.types.Export;
@@ -24,7 +23,6 @@ import run.endive.wasm.types.FunctionImport;
 import run.endive.wasm.types.FunctionType;
 import run.endive.wasm.types.Instruction;
 import run.endive.wasm.types.OpCode;
-import run.endive.wasm.types.RawSection;
 import run.endive.wasm.types.SectionId;
 import run.endive.wasm.types.ValType;
 
@@ -33,37 +31,35 @@ final class Outline {
     private static final Map<ValType, String> C_TYPES =
             Map.of(ValType.I32, "u32", ValType.I64, "u64", ValType.F32, "f32", ValType.F64, "f64");
 
-    private final byte[] wasm;
+    private final BinaryModule binary;
     private final WasmModule module;
     private final int importCount;
     /** Equal types must match in an indirect call, even if the module lists them twice. Zero is for no function. */
     private final Map<FunctionType, Integer> typeIds = new HashMap<>();
 
     Outline(byte[] wasm) {
-        this.wasm = wasm;
-        this.module = Parser.parse(Skeleton.of(wasm, 0, Set.of()).toByteArray());
+        this.binary = BinaryModule.of(wasm);
+        this.module = Parser.parse(binary.skeleton().bytes());
         this.importCount = module.importSection().importCount();
         for (FunctionType type : module.typeSection().types()) {
             typeIds.putIfAbsent(type, typeIds.size() + 1);
         }
     }
 
-    /** The module for wasm2c: only its functions, and no string of the author's that could find its way into C. */
-    byte[] anonymous() {
-        var out = new WasmWriter();
-        Parser.parseWithoutDecoding(wasm, section -> {
-            switch (section.sectionId()) {
-                case SectionId.IMPORT -> out.writeSection(SectionId.IMPORT, numberedImports());
-                case SectionId.TYPE,
-                        SectionId.FUNCTION,
-                        SectionId.TABLE,
-                        SectionId.MEMORY,
-                        SectionId.GLOBAL,
-                        SectionId.CODE -> out.writeSection((RawSection) section);
-                default -> {}
-            }
-        });
-        return out.bytes();
+    List<Batch> batches() {
+        return binary.batches();
+    }
+
+    boolean isIn(Batch batch, int function) {
+        return batch.contains(function - importCount);
+    }
+
+    /** The module for wasm2c: only these functions, and no string of the author's that could find its way into C. */
+    byte[] anonymous(Batch batch) {
+        return binary.codeOf(batch)
+                .without(SectionId.EXPORT, SectionId.START, SectionId.ELEMENT)
+                .with(SectionId.IMPORT, numberedImports())
+                .bytes();
     }
 
     List<Long> initialGlobals() {
@@ -176,18 +172,13 @@ final class Outline {
                 : module.functionSection().getFunctionType(function - importCount);
     }
 
-    private byte[] numberedImports() {
-        var out = new ByteArrayOutputStream();
-        WasmWriter.writeVarUInt32(out, importCount);
+    private ByteString numberedImports() {
+        var out = new Encoder().u32(importCount);
         for (int index = 0; index < importCount; index++) {
-            for (String name : List.of("host", Integer.toString(index))) {
-                out.write(name.length());
-                out.writeBytes(name.getBytes(StandardCharsets.US_ASCII));
-            }
-            out.write(ExternalType.FUNCTION.id());
-            WasmWriter.writeVarUInt32(out, typeIndexOf(index));
+            out.name("host").name(Integer.toString(index));
+            out.bytes(ExternalType.FUNCTION.id()).u32(typeIndexOf(index));
         }
-        return out.toByteArray();
+        return out.build();
     }
 
     /** Binaryen, which wrote this module, allows only one instruction here. */

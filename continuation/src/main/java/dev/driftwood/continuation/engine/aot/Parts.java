@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.engine.aot;
 
 import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.binary.BinaryModule.Batch;
 import dev.driftwood.continuation.job.Job;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,7 +15,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Turns wasm2c's one file into several that compile side by side, keeping only its prelude and its functions. */
+/** Turns wasm2c's output into several files that compile side by side, keeping only its prelude and its functions. */
 final class Parts {
     /** Of C. Small enough to keep many cores busy, and clang's memory modest. */
     private static final int PART_CHARACTERS = 600_000;
@@ -26,30 +27,34 @@ final class Parts {
     private static final String CONVERSION = "#define TRUNC_SAT_S(ut, st, ft, min, smin, minop, max, smax, x) \\";
 
     private final Job job;
+    private final Outline outline;
     private final List<Path> written = new ArrayList<>();
     private final StringBuilder declarations = new StringBuilder();
     private final StringBuilder part = new StringBuilder();
 
-    private Parts(Job job) {
+    private Parts(Job job, Outline outline) {
         this.job = job;
+        this.outline = outline;
     }
 
-    static List<Path> split(Job job, Path translated, Outline outline) throws IOException, InvalidModuleException {
-        var parts = new Parts(job);
+    /** Has wasm2c translate the module, a batch at a time, and returns the files to compile. */
+    static List<Path> write(Job job, Outline outline) throws IOException, InvalidModuleException {
+        var parts = new Parts(job, outline);
+        String prelude = "";
+        for (Batch batch : outline.batches()) {
+            try (BufferedReader lines = Files.newBufferedReader(Toolchain.translate(job, outline.anonymous(batch)))) {
+                prelude = takePrelude(lines);
+                parts.takeFunctions(lines, batch);
+            }
+        }
         var header = new StringBuilder("""
                 #define WASM_RT_MEMCHECK_SIGNAL_HANDLER 0
                 #define WASM_RT_USE_STACK_DEPTH_COUNT 0
                 #define Z_guest_instance_t wasm2c_instance_t
                 """);
-        header.append("#define DW_LEAST_BYTES " + outline.initialBytes() + "\n");
-        try (BufferedReader lines = Files.newBufferedReader(translated)) {
-            for (String line = next(lines); !line.startsWith(END_OF_PRELUDE); line = next(lines)) {
-                header.append(line)
-                        .append(line.equals(CONVERSION) ? "\nLIKELY(fabs(x) < (max)) ? (ut)(st)(x) : \\\n" : "\n");
-            }
-            parts.takeFunctions(lines);
-        }
-        header.append(outline.macros())
+        header.append("#define DW_LEAST_BYTES " + outline.initialBytes() + "\n")
+                .append(prelude)
+                .append(outline.macros())
                 .append(binding())
                 .append(outline.imports())
                 .append(parts.declarations);
@@ -60,10 +65,20 @@ final class Parts {
         return parts.written;
     }
 
-    private void takeFunctions(BufferedReader lines) throws IOException, InvalidModuleException {
+    /** It is the same for every batch. */
+    private static String takePrelude(BufferedReader lines) throws IOException {
+        var prelude = new StringBuilder();
+        for (String line = next(lines); !line.startsWith(END_OF_PRELUDE); line = next(lines)) {
+            prelude.append(line)
+                    .append(line.equals(CONVERSION) ? "\nLIKELY(fabs(x) < (max)) ? (ut)(st)(x) : \\\n" : "\n");
+        }
+        return prelude.toString();
+    }
+
+    private void takeFunctions(BufferedReader lines, Batch batch) throws IOException, InvalidModuleException {
         for (String line = lines.readLine(); line != null; line = lines.readLine()) {
             Matcher start = FUNCTION.matcher(line);
-            if (!start.lookingAt()) {
+            if (!start.lookingAt() || !outline.isIn(batch, Integer.parseInt(start.group(1)))) {
                 continue;
             }
             var text = new StringBuilder(line.substring("static ".length()));

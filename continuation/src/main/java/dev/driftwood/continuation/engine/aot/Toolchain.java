@@ -33,7 +33,9 @@ final class Toolchain {
             [ -e /usr/include/setjmp.h ] || lacks "C's headers are missing: install libc6-dev"
             """;
 
+    /** For each process. The job bounds their memory, so this only matters if the node dies and nobody watches. */
     private static final long ADDRESS_SPACE_BYTES = 2L << 30;
+
     private static final long MAX_FILE_BYTES = 1L << 30;
     /** Long, because on a busy node the tools get only the time that nothing else wants. */
     private static final Duration PATIENCE = Duration.ofHours(1);

@@ -1,10 +1,5 @@
 package dev.driftwood.continuation.engine.jvm;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
-
 import dev.driftwood.continuation.engine.Host;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
@@ -12,7 +7,7 @@ import run.endive.runtime.Instance;
 import run.endive.runtime.Memory;
 import run.endive.wasm.types.DataSegment;
 
-/** The platform's memory as Endive expects to see it: for interpreted functions, and for copying and filling. */
+/** The platform's memory as Endive expects to see it: compiled code calls it to grow, to copy and to fill. */
 @SuppressWarnings("removal")
 public abstract sealed class EndiveMemory implements Memory permits GuestState {
     /** Compiled code accesses {@code base + address} unchecked, once it has compared the address with the limit. */
@@ -21,7 +16,7 @@ public abstract sealed class EndiveMemory implements Memory permits GuestState {
     public long limit;
 
     private final MemorySegment memory;
-    private final Host host;
+    final Host host;
 
     EndiveMemory(MemorySegment memory, Host host) {
         this.base = memory.address();
@@ -73,91 +68,6 @@ public abstract sealed class EndiveMemory implements Memory permits GuestState {
     }
 
     @Override
-    public byte read(int address) {
-        return memory.get(JAVA_BYTE, checked(address, Byte.BYTES));
-    }
-
-    @Override
-    public short readShort(int address) {
-        return memory.get(JAVA_SHORT_UNALIGNED, checked(address, Short.BYTES));
-    }
-
-    @Override
-    public long readU16(int address) {
-        return Short.toUnsignedLong(readShort(address));
-    }
-
-    @Override
-    public int readInt(int address) {
-        return memory.get(JAVA_INT_UNALIGNED, checked(address, Integer.BYTES));
-    }
-
-    @Override
-    public long readLong(int address) {
-        return memory.get(JAVA_LONG_UNALIGNED, checked(address, Long.BYTES));
-    }
-
-    @Override
-    public long readF32(int address) {
-        return readInt(address);
-    }
-
-    @Override
-    public long readF64(int address) {
-        return readLong(address);
-    }
-
-    @Override
-    public float readFloat(int address) {
-        return Float.intBitsToFloat(readInt(address));
-    }
-
-    @Override
-    public double readDouble(int address) {
-        return Double.longBitsToDouble(readLong(address));
-    }
-
-    @Override
-    public byte[] readBytes(int address, int length) {
-        return range(address, length).toArray(JAVA_BYTE);
-    }
-
-    @Override
-    public void writeByte(int address, byte value) {
-        memory.set(JAVA_BYTE, checked(address, Byte.BYTES), value);
-    }
-
-    @Override
-    public void writeShort(int address, short value) {
-        memory.set(JAVA_SHORT_UNALIGNED, checked(address, Short.BYTES), value);
-    }
-
-    @Override
-    public void writeI32(int address, int value) {
-        memory.set(JAVA_INT_UNALIGNED, checked(address, Integer.BYTES), value);
-    }
-
-    @Override
-    public void writeLong(int address, long value) {
-        memory.set(JAVA_LONG_UNALIGNED, checked(address, Long.BYTES), value);
-    }
-
-    @Override
-    public void writeF32(int address, float value) {
-        writeI32(address, Float.floatToRawIntBits(value));
-    }
-
-    @Override
-    public void writeF64(int address, double value) {
-        writeLong(address, Double.doubleToRawLongBits(value));
-    }
-
-    @Override
-    public void write(int address, byte[] bytes, int offset, int length) {
-        MemorySegment.copy(bytes, offset, range(address, length), JAVA_BYTE, 0, length);
-    }
-
-    @Override
     public boolean shared() {
         return false;
     }
@@ -173,7 +83,92 @@ public abstract sealed class EndiveMemory implements Memory permits GuestState {
     @Override
     public void initialize(Instance instance, DataSegment[] segments, int memoryIndex) {}
 
-    // The rest serves imported memories, passive segments and threads, which no prepared module has.
+    // Loads and stores are compiled to plain bytecode. The rest serves imported memories, passive segments and threads.
+
+    @Override
+    public byte read(int address) {
+        throw unused();
+    }
+
+    @Override
+    public short readShort(int address) {
+        throw unused();
+    }
+
+    @Override
+    public long readU16(int address) {
+        throw unused();
+    }
+
+    @Override
+    public int readInt(int address) {
+        throw unused();
+    }
+
+    @Override
+    public long readLong(int address) {
+        throw unused();
+    }
+
+    @Override
+    public long readF32(int address) {
+        throw unused();
+    }
+
+    @Override
+    public long readF64(int address) {
+        throw unused();
+    }
+
+    @Override
+    public float readFloat(int address) {
+        throw unused();
+    }
+
+    @Override
+    public double readDouble(int address) {
+        throw unused();
+    }
+
+    @Override
+    public byte[] readBytes(int address, int length) {
+        throw unused();
+    }
+
+    @Override
+    public void writeByte(int address, byte value) {
+        throw unused();
+    }
+
+    @Override
+    public void writeShort(int address, short value) {
+        throw unused();
+    }
+
+    @Override
+    public void writeI32(int address, int value) {
+        throw unused();
+    }
+
+    @Override
+    public void writeLong(int address, long value) {
+        throw unused();
+    }
+
+    @Override
+    public void writeF32(int address, float value) {
+        throw unused();
+    }
+
+    @Override
+    public void writeF64(int address, double value) {
+        throw unused();
+    }
+
+    @Override
+    public void write(int address, byte[] bytes, int offset, int length) {
+        throw unused();
+    }
 
     @Override
     public int initialPages() {

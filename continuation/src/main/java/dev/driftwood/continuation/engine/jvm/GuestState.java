@@ -14,9 +14,19 @@ import java.lang.foreign.MemorySegment;
 public final class GuestState extends EndiveMemory {
     public static final Trap STOPPED = new Trap(Cause.STOPPED);
 
+    /** As much as the native engine allows for all its frames. */
+    private static final long MAX_FRAME_BYTES = 24 << 20;
+
+    private static final long[] NO_FRAME = {};
+
     public final long[] globals;
     public volatile boolean stopped;
     int depth;
+
+    /** The locals of the innermost running function that was split, and the size of all such frames. */
+    public long[] frame = NO_FRAME;
+
+    long frameBytes;
 
     GuestState(MemorySegment memory, Host host, int globalCount) {
         super(memory, host);
@@ -44,6 +54,23 @@ public final class GuestState extends EndiveMemory {
         if (++depth > Guest.MAX_CALL_DEPTH) {
             throw new Trap(Cause.CALL_DEPTH);
         }
+    }
+
+    /** Returns the frame to go back to. */
+    public long[] pushFrame(int slots) {
+        frameBytes += (long) slots * Long.BYTES;
+        if (frameBytes > MAX_FRAME_BYTES) {
+            throw new Trap(Cause.CALL_DEPTH);
+        }
+        host.reserveFrames(frameBytes);
+        long[] callers = frame;
+        frame = new long[slots];
+        return callers;
+    }
+
+    public void popFrame(long[] callers) {
+        frameBytes -= (long) frame.length * Long.BYTES;
+        frame = callers;
     }
 
     public void leave() {

@@ -3,19 +3,16 @@ package dev.driftwood.continuation.engine.jvm;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.binary.BinaryModule;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
-import dev.driftwood.continuation.engine.Skeleton;
+import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import dev.driftwood.continuation.wire.JvmCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Constructor;
-import run.endive.compiler.InterpreterFallback;
-import run.endive.compiler.internal.ByteClassCollector;
-import run.endive.compiler.internal.Compiler;
-import run.endive.compiler.internal.CompilerResult;
 import run.endive.runtime.Instance;
 import run.endive.runtime.Machine;
 import run.endive.wasm.Parser;
@@ -26,11 +23,6 @@ import run.endive.wasm.WasmModule;
  * defined and verified when one of its functions is first called.
  */
 public final class JvmEngine implements Engine {
-    private static final String MAIN_CLASS = "guest.Module";
-
-    /** Few, so that a call pays to load little more than the code that it runs. */
-    private static final int FUNCTIONS_PER_CLASS = 8;
-
     /** Class files are deflated. Once loaded and compiled by the JIT, they take about this many times as much. */
     private static final long LOADED_OVER_PACKED_CLASSES = 6;
 
@@ -63,25 +55,28 @@ public final class JvmEngine implements Engine {
         public void close() {}
     }
 
-    @Override
-    public String name() {
-        return "jvm-7";
+    private final SplitThresholds thresholds;
+
+    public JvmEngine() {
+        this(SplitThresholds.DEFAULT);
+    }
+
+    public JvmEngine(SplitThresholds thresholds) {
+        this.thresholds = thresholds;
     }
 
     @Override
-    public ByteString compile(byte[] wasm) {
-        WasmModule module = parseValidated(wasm);
-        CompilerResult compiled = Compiler.builder(module)
-                .withClassName(MAIN_CLASS)
-                .withMaxFunctionsPerClass(FUNCTIONS_PER_CLASS)
-                .withInterpreterFallback(InterpreterFallback.SILENT)
-                .withClassCollectorFactory(TighteningCollector::new)
-                .build()
-                .compile();
+    public String name() {
+        return "jvm-8";
+    }
+
+    @Override
+    public ByteString compile(byte[] wasm) throws InvalidModuleException {
+        var module = BinaryModule.of(wasm);
+        byte[] skeleton = module.skeleton().bytes();
         var code = JvmCode.newBuilder()
-                .setSkeleton(Skeleton.of(wasm, module.importSection().importCount(), compiled.interpretedFunctions()));
-        compiled.classBytes()
-                .forEach((name, bytes) -> code.putClasses(name.replace('/', '.'), GuestClassLoader.pack(bytes)));
+                .setSkeleton(ByteString.copyFrom(skeleton))
+                .putAllClasses(ClassCompiler.compile(module, parseValidated(skeleton), thresholds));
         code.putClasses(MemoryAccess.OUT_OF_LINE_CLASS, GuestClassLoader.pack(MemoryAccess.outOfLineClass()));
         return code.build().toByteString();
     }
@@ -97,7 +92,7 @@ public final class JvmEngine implements Engine {
             JvmCode code = JvmCode.parseFrom(input);
             WasmModule skeleton = parseValidated(code.getSkeleton().toByteArray());
             Constructor<? extends Machine> machine = new GuestClassLoader(code.getClassesMap())
-                    .loadClass(MAIN_CLASS)
+                    .loadClass(ClassCompiler.MAIN_CLASS)
                     .asSubclass(Machine.class)
                     .getConstructor(Instance.class);
             long footprint = LOADED_OVER_PACKED_CLASSES * compiled.size()
@@ -110,13 +105,5 @@ public final class JvmEngine implements Engine {
 
     private static WasmModule parseValidated(byte[] wasm) {
         return Parser.builder().withValidation(false).build().parse(() -> new ByteArrayInputStream(wasm));
-    }
-
-    /** Tightens each class as Endive emits it, so that Endive itself handles a method that turns out too large. */
-    private static final class TighteningCollector extends ByteClassCollector {
-        @Override
-        public void put(String className, byte[] bytes) {
-            super.put(className, className.contains("FuncGroup") ? Tightening.apply(bytes) : bytes);
-        }
     }
 }

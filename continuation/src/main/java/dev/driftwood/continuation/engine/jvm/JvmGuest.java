@@ -10,19 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import run.endive.runtime.GlobalInstance;
 import run.endive.runtime.HostFunction;
 import run.endive.runtime.ImportValues;
 import run.endive.runtime.Instance;
-import run.endive.runtime.MStack;
 import run.endive.runtime.Machine;
 import run.endive.wasm.WasmEngineException;
 import run.endive.wasm.WasmModule;
 import run.endive.wasm.types.FunctionImport;
-import run.endive.wasm.types.Instruction;
-import run.endive.wasm.types.MutabilityType;
-import run.endive.wasm.types.OpCode;
-import run.endive.wasm.types.ValType;
 
 /** An Endive instance whose memory and globals live in a {@link GuestState}. */
 final class JvmGuest implements Guest {
@@ -31,19 +25,19 @@ final class JvmGuest implements Guest {
     private final GuestState state;
     private final Machine machine;
     private final int[] entryFunctions;
-    private int globalsCreated;
+    private final int functionCount;
 
     JvmGuest(WasmModule skeleton, Constructor<? extends Machine> compiled, MemorySegment memory, Host host) {
         state = new GuestState(memory, host, skeleton.globalSection().globalCount());
-        machine = Instance.builder(skeleton)
+        Instance instance = Instance.builder(skeleton)
                 .withImportValues(imports(skeleton, host))
                 .withMemoryFactory(_ -> state)
-                .withGlobalFactory((value, _, type, mutability) -> new Global(value, type, mutability))
-                .withMachineFactory(instance -> construct(compiled, instance))
-                .withUnsafeExecutionListener(this::beforeInterpreting)
+                .withMachineFactory(unfinished -> construct(compiled, unfinished))
                 .withStart(false)
-                .build()
-                .getMachine();
+                .build();
+        machine = instance.getMachine();
+        Arrays.setAll(state.globals, index -> instance.global(index).getValue());
+        functionCount = instance.functionCount();
         entryFunctions = Arrays.stream(Entry.values())
                 .mapToInt(entry -> exportedFunction(skeleton, entry.export()))
                 .toArray();
@@ -53,6 +47,8 @@ final class JvmGuest implements Guest {
     @SuppressWarnings("EnumOrdinal")
     public void call(Entry entry, long... arguments) {
         int depth = state.depth;
+        long[] frame = state.frame;
+        long frameBytes = state.frameBytes;
         try {
             machine.call(entryFunctions[entry.ordinal()], arguments);
         } catch (WasmEngineException e) {
@@ -61,6 +57,8 @@ final class JvmGuest implements Guest {
             throw new Trap(trap.why(), guestStack(trap));
         } finally {
             state.depth = depth;
+            state.frame = frame;
+            state.frameBytes = frameBytes;
         }
     }
 
@@ -89,24 +87,13 @@ final class JvmGuest implements Guest {
         return state.stopped;
     }
 
-    /** Compiled functions poll by themselves. And for some accesses the interpreter lets the offset wrap the address. */
-    private void beforeInterpreting(Instruction instruction, MStack operands) {
-        state.poll();
-        int opcode = instruction.opcode().opcode();
-        if (opcode >= OpCode.I32_LOAD.opcode() && opcode <= OpCode.I64_STORE32.opcode()) {
-            int address = (int) operands.array()[operands.size() - (opcode >= OpCode.I32_STORE.opcode() ? 2 : 1)];
-            if (Integer.toUnsignedLong(address) + instruction.operand(1) >= state.limit) {
-                throw new Trap(Cause.OUT_OF_BOUNDS);
-            }
-        }
-    }
-
-    /** Each compiled function is a method of its own, named after its index. */
-    private static List<Integer> guestStack(RuntimeException trap) {
+    /** Each compiled function is a method of its own, named after its index. The pieces of split ones are left out. */
+    private List<Integer> guestStack(RuntimeException trap) {
         return Arrays.stream(trap.getStackTrace())
                 .map(frame -> FUNCTION_METHOD.matcher(frame.getMethodName()))
                 .filter(Matcher::matches)
                 .map(method -> Integer.valueOf(method.group(1)))
+                .filter(index -> index < functionCount)
                 .toList();
     }
 
@@ -153,36 +140,6 @@ final class JvmGuest implements Guest {
             return compiled.newInstance(instance);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("cannot instantiate compiled code", e);
-        }
-    }
-
-    /** Lets interpreted functions see the globals that compiled ones use. Endive creates them in order. */
-    private final class Global extends GlobalInstance {
-        private final int index = globalsCreated++;
-
-        Global(long value, ValType type, MutabilityType mutability) {
-            super(type, mutability, value, 0);
-            state.globals[index] = value;
-        }
-
-        @Override
-        public long getValue() {
-            return state.globals[index];
-        }
-
-        @Override
-        public long getValueLow() {
-            return getValue();
-        }
-
-        @Override
-        public void setValue(long value) {
-            state.globals[index] = value;
-        }
-
-        @Override
-        public void setValueLow(long value) {
-            setValue(value);
         }
     }
 }

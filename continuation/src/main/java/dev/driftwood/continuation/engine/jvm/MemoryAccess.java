@@ -26,6 +26,7 @@ import org.objectweb.asm.commons.InstructionAdapter;
  */
 record MemoryAccess(String name, Type type, int bytes, boolean isStore) {
     static final String OUT_OF_LINE_CLASS = "guest.MemoryAccess";
+    static final int SCRATCH_SLOTS = 4;
 
     private static final String OUT_OF_LINE = OUT_OF_LINE_CLASS.replace('.', '/');
     private static final Type STATE = Type.getType(GuestState.class);
@@ -53,7 +54,7 @@ record MemoryAccess(String name, Type type, int bytes, boolean isStore) {
     /**
      * Replaces the address on the stack, and the value above it if this is a store, with the access's result.
      *
-     * @param scratch the first of four free local slots
+     * @param scratch the first of {@link #SCRATCH_SLOTS} free local slots
      */
     void emitInLine(InstructionAdapter code, int offset, int state, int scratch) {
         emit(code, () -> code.lconst((long) offset + bytes), state, scratch);

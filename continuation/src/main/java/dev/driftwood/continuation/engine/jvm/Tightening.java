@@ -10,8 +10,10 @@ import static org.objectweb.asm.Type.LONG_TYPE;
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
 import dev.driftwood.continuation.engine.Trap;
+import dev.driftwood.continuation.engine.jvm.split.SplitModule;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Label;
@@ -30,6 +32,7 @@ import org.objectweb.asm.tree.MethodNode;
  * Rewrites one function that Endive compiled. Endive emits a chain of calls for every load, store, comparison and
  * global, and C2 stops inlining long before a codec's inner loop has been flattened. Here each becomes plain bytecode.
  * Polls move from the thread's interrupt flag to {@link GuestState#stopped}, and calls are counted.
+ * A function that was {@linkplain SplitModule split} gets its frame, and its pieces get access to that.
  */
 final class Tightening {
     static final String TRAP_DESCRIPTOR = Type.getDescriptor(Trap.class);
@@ -47,11 +50,22 @@ final class Tightening {
     private final boolean makesCalls;
     private final int state;
     private final int scratch;
+    private final SplitModule split;
 
-    static byte[] apply(byte[] classFile) {
+    /** Null unless this function was split. */
+    private final @Nullable Integer frameSlots;
+
+    private final boolean isPiece;
+
+    /** The local variables that hold the current frame, and the one to go back to. */
+    private final int frame;
+
+    private final int callersFrame;
+
+    static byte[] apply(byte[] classFile, SplitModule split) {
         var functions = new ClassNode();
         new ClassReader(classFile).accept(functions, ClassReader.SKIP_FRAMES);
-        functions.methods.replaceAll(method -> method.name.startsWith("func_") ? tighten(method) : method);
+        functions.methods.replaceAll(method -> method.name.startsWith("func_") ? tighten(method, split) : method);
         var writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
             @Override
             protected String getCommonSuperClass(String one, String other) {
@@ -62,14 +76,14 @@ final class Tightening {
         return writer.toByteArray();
     }
 
-    private static MethodNode tighten(MethodNode function) {
-        MethodNode inLine = new Tightening(function, true).rewrite();
+    private static MethodNode tighten(MethodNode function, SplitModule split) {
+        MethodNode inLine = new Tightening(function, split, true).rewrite();
         var size = new CodeSizeEvaluator(null);
         inLine.accept(size);
-        return size.getMaxSize() <= MAX_METHOD_BYTES ? inLine : new Tightening(function, false).rewrite();
+        return size.getMaxSize() <= MAX_METHOD_BYTES ? inLine : new Tightening(function, split, false).rewrite();
     }
 
-    private Tightening(MethodNode function, boolean inLine) {
+    private Tightening(MethodNode function, SplitModule split, boolean inLine) {
         function.instructions.resetLabels();
         this.original = Arrays.asList(function.instructions.toArray());
         this.result = new MethodNode(function.access, function.name, function.desc, null, null);
@@ -84,14 +98,32 @@ final class Tightening {
                         .sum()
                 - 2;
         this.scratch = function.maxLocals;
+        this.frame = scratch + MemoryAccess.SCRATCH_SLOTS;
+        this.callersFrame = frame + 1;
+        this.split = split;
+        int index = Integer.parseInt(function.name.substring("func_".length()));
+        this.frameSlots = split.frameSlots().get(index);
+        this.isPiece = index >= split.firstPiece();
     }
 
     private MethodNode rewrite() {
         code.load(state, OBJECT_TYPE);
         code.checkcast(Type.getObjectType(STATE));
         code.store(state, OBJECT_TYPE);
-        if (makesCalls) {
+        // A piece is not counted, since to the other engine it is no call at all.
+        if (makesCalls && !isPiece) {
             callOnState("enter");
+        }
+        if (frameSlots != null) {
+            code.load(state, OBJECT_TYPE);
+            code.iconst(frameSlots);
+            code.invokevirtual(STATE, "pushFrame", "(I)[J", false);
+            code.store(callersFrame, OBJECT_TYPE);
+        }
+        if (frameSlots != null || isPiece) {
+            code.load(state, OBJECT_TYPE);
+            code.getfield(STATE, "frame", "[J");
+            code.store(frame, OBJECT_TYPE);
         }
         for (int at = 0; at < original.size(); ) {
             at += rewriteAt(at);
@@ -137,9 +169,14 @@ final class Tightening {
     }
 
     private void beforeReturning() {
-        if (makesCalls) {
+        if (frameSlots != null) {
+            code.load(state, OBJECT_TYPE);
+            code.load(callersFrame, OBJECT_TYPE);
+            code.invokevirtual(STATE, "popFrame", "([J)V", false);
+        }
+        if (makesCalls && !isPiece) {
             callOnState("leave");
-        } else if (original.size() > SHORT_INSTRUCTIONS) {
+        } else if (isPiece || original.size() > SHORT_INSTRUCTIONS) {
             callOnState("poll");
         }
     }
@@ -168,7 +205,9 @@ final class Tightening {
     }
 
     private void accessGlobal(int index, boolean write) {
-        if (write) {
+        if (split.slotOf(index) >= 0) {
+            accessFrame(split.slotOf(index), write);
+        } else if (write) {
             code.iconst(index);
             code.load(state, OBJECT_TYPE);
             code.invokestatic(STATE, "writeGlobal", "(JIL" + STATE + ";)V", false);
@@ -176,6 +215,20 @@ final class Tightening {
             code.load(state, OBJECT_TYPE);
             code.getfield(STATE, "globals", "[J");
             code.iconst(index);
+            code.aload(LONG_TYPE);
+        }
+    }
+
+    private void accessFrame(int slot, boolean write) {
+        if (write) {
+            code.store(scratch, LONG_TYPE);
+        }
+        code.load(frame, OBJECT_TYPE);
+        code.iconst(slot);
+        if (write) {
+            code.load(scratch, LONG_TYPE);
+            code.astore(LONG_TYPE);
+        } else {
             code.aload(LONG_TYPE);
         }
     }

@@ -1,0 +1,193 @@
+package dev.driftwood.continuation.binary;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import run.endive.wasm.types.SectionId;
+
+/**
+ * A module as a list of sections that have not been decoded. It is immutable, and shares its bytes with its source.
+ *
+ * <p>Every tool that parses code needs fifty to a hundred times that code's size in memory. So a large module is given
+ * to a tool in {@linkplain #batches batches}: each time with all its declarations, but with the bodies of only a few
+ * functions. The others are replaced by {@code unreachable}, which is valid for any type.
+ */
+public final class BinaryModule {
+    /** Of code. A tool needs some tens of megabytes for this much. */
+    private static final int BATCH_BYTES = 512 << 10;
+
+    private static final ByteString HEADER =
+            new Encoder().bytes(0, 'a', 's', 'm', 1, 0, 0, 0).build();
+
+    /** No locals, then {@code unreachable} and {@code end}. */
+    private static final ByteString EMPTY_BODY =
+            new Encoder().bytes(0, Opcodes.UNREACHABLE, Opcodes.END).build();
+
+    private static final List<Integer> SECTION_ORDER = List.of(
+            SectionId.TYPE,
+            SectionId.IMPORT,
+            SectionId.FUNCTION,
+            SectionId.TABLE,
+            SectionId.MEMORY,
+            SectionId.GLOBAL,
+            SectionId.EXPORT,
+            SectionId.START,
+            SectionId.ELEMENT,
+            SectionId.DATA_COUNT,
+            SectionId.CODE,
+            SectionId.DATA,
+            SectionId.CUSTOM);
+
+    private record Section(int id, ByteString contents) {}
+
+    /** A range of functions, numbered as in the code section, which does not count imports. */
+    public record Batch(int from, int to) {
+        public static final Batch NONE = new Batch(0, 0);
+
+        public boolean contains(int body) {
+            return body >= from && body < to;
+        }
+    }
+
+    private final List<Section> sections;
+
+    private BinaryModule(List<Section> sections) {
+        this.sections = sections;
+    }
+
+    /** The array is kept, and must not change. Throws {@link IllegalArgumentException} if it is not a module. */
+    public static BinaryModule of(byte[] wasm) {
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(wasm);
+        if (!bytes.startsWith(HEADER)) {
+            throw new IllegalArgumentException("it does not begin as a module of version 1 does");
+        }
+        var in = new Decoder(bytes.substring(HEADER.size()));
+        var sections = new ArrayList<Section>();
+        while (in.hasMore()) {
+            sections.add(new Section(in.u8(), in.sized()));
+        }
+        return new BinaryModule(sections);
+    }
+
+    public byte[] bytes() {
+        var pieces = new ArrayList<>(List.of(HEADER));
+        for (Section section : sections) {
+            pieces.add(
+                    new Encoder().bytes(section.id).u32(section.contents.size()).build());
+            pieces.add(section.contents);
+        }
+        return ByteString.copyFrom(pieces).toByteArray();
+    }
+
+    public Optional<ByteString> section(int id) {
+        return contentsOf(section -> section.id == id);
+    }
+
+    /** What follows the name in the first custom section of that name. */
+    public Optional<ByteString> customSection(String name) {
+        ByteString prefix = new Encoder().name(name).build();
+        return contentsOf(section -> section.id == SectionId.CUSTOM && section.contents.startsWith(prefix))
+                .map(contents -> contents.substring(prefix.size()));
+    }
+
+    /** Each begins with its locals, and not with its length. */
+    public List<ByteString> bodies() {
+        var bodies = new ArrayList<ByteString>();
+        section(SectionId.CODE).map(Decoder::new).ifPresent(in -> {
+            for (int left = in.u32(); left > 0; left--) {
+                bodies.add(in.sized());
+            }
+            if (in.hasMore()) {
+                throw new IllegalArgumentException("its code section is longer than its functions");
+            }
+        });
+        return bodies;
+    }
+
+    public BinaryModule without(Integer... ids) {
+        return new BinaryModule(sections.stream()
+                .filter(section -> !List.of(ids).contains(section.id))
+                .toList());
+    }
+
+    /** Replaces the first section of this kind, or adds one where it belongs. */
+    public BinaryModule with(int id, ByteString contents) {
+        var changed = new ArrayList<>(sections);
+        int existing = indexOf(section -> section.id == id);
+        if (existing < sections.size()) {
+            changed.set(existing, new Section(id, contents));
+        } else {
+            int order = SECTION_ORDER.indexOf(id);
+            changed.add(
+                    indexOf(later -> later.id != SectionId.CUSTOM && SECTION_ORDER.indexOf(later.id) > order),
+                    new Section(id, contents));
+        }
+        return new BinaryModule(changed);
+    }
+
+    /** Appends encoded items to a section that is a vector, as most are. */
+    public BinaryModule withMore(int id, List<ByteString> items) {
+        var in = new Decoder(section(id).orElse(new Encoder().u32(0).build()));
+        var out = new Encoder().u32(in.u32() + items.size()).bytes(in.rest());
+        items.forEach(out::bytes);
+        return with(id, out.build());
+    }
+
+    public BinaryModule withBodies(List<ByteString> bodies) {
+        var out = new Encoder().u32(bodies.size());
+        bodies.forEach(out::sized);
+        return with(SectionId.CODE, out.build());
+    }
+
+    public BinaryModule withOnlyBodiesOf(Batch batch) {
+        List<ByteString> bodies = bodies();
+        return withBodies(IntStream.range(0, bodies.size())
+                .mapToObj(body -> batch.contains(body) ? bodies.get(body) : EMPTY_BODY)
+                .toList());
+    }
+
+    /** The module without its data and its custom sections, and with no bodies but these. */
+    public BinaryModule codeOf(Batch batch) {
+        return without(SectionId.CUSTOM, SectionId.DATA, SectionId.DATA_COUNT).withOnlyBodiesOf(batch);
+    }
+
+    /** Only its declarations, which are what an engine needs beside its code. */
+    public BinaryModule skeleton() {
+        return codeOf(Batch.NONE);
+    }
+
+    public List<Batch> batches() {
+        return batches(_ -> true);
+    }
+
+    /** At least one. Together they cover every function, in order, and a later one begins only at a permitted body. */
+    public List<Batch> batches(Predicate<Integer> mayBeginAt) {
+        List<ByteString> bodies = bodies();
+        var batches = new ArrayList<Batch>();
+        int from = 0;
+        long bytes = 0;
+        for (int body = 0; body < bodies.size(); body++) {
+            if (bytes >= BATCH_BYTES && mayBeginAt.test(body)) {
+                batches.add(new Batch(from, body));
+                from = body;
+                bytes = 0;
+            }
+            bytes += bodies.get(body).size();
+        }
+        batches.add(new Batch(from, bodies.size()));
+        return batches;
+    }
+
+    private Optional<ByteString> contentsOf(Predicate<Section> wanted) {
+        return sections.stream().filter(wanted).findFirst().map(Section::contents);
+    }
+
+    /** The number of sections if none is wanted. */
+    private int indexOf(Predicate<Section> wanted) {
+        return (int) sections.stream().takeWhile(wanted.negate()).count();
+    }
+}

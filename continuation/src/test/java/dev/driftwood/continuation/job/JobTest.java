@@ -1,0 +1,92 @@
+package dev.driftwood.continuation.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.continuation.InvalidModuleException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+
+class JobTest {
+    private static final long MIB = 1 << 20;
+
+    /** A grandchild takes 100 MiB, and keeps it until the file "leased" exists. */
+    private static final String TAKES_100_MIB = """
+            echo started >>starts
+            (x=$(head -c 100M /dev/zero | tr '\\0' x); until [ -e leased ]; do sleep 0.05; done; echo ${#x})
+            true""";
+
+    private static final class Budget implements JobMemory {
+        private final long limitBytes;
+        private final LongPredicate grants;
+        long heldBytes;
+
+        Budget(long limitBytes, LongPredicate grants) {
+            this.limitBytes = limitBytes;
+            this.grants = grants;
+        }
+
+        @Override
+        public long limitBytes() {
+            return limitBytes;
+        }
+
+        @Override
+        public Optional<Lease> tryTake(long bytes) {
+            if (!grants.test(heldBytes + bytes)) {
+                return Optional.empty();
+            }
+            heldBytes += bytes;
+            return Optional.of(() -> heldBytes -= bytes);
+        }
+    }
+
+    @Test
+    void processesThatOutgrowTheLimitAreKilledAndTheModuleIsRefused() throws Exception {
+        var budget = new Budget(80 * MIB, _ -> true);
+        try (var job = new Job(budget)) {
+            assertThatThrownBy(() -> job.run(script(job)))
+                    .isInstanceOf(InvalidModuleException.class)
+                    .hasMessageContaining("too much memory to compile: this node allows 80 MiB");
+        }
+
+        assertThat(budget.heldBytes).isZero();
+    }
+
+    @Test
+    void aCommandWhoseLeaseCannotGrowStartsAgainOnceItCan() throws Exception {
+        var refusals = new int[1];
+        var leased = new Runnable[1];
+        var budget = new Budget(1000 * MIB, total -> {
+            boolean isGranted = total <= 64 * MIB || refusals[0]++ >= 3;
+            if (isGranted && total > 100 * MIB) {
+                leased[0].run();
+            }
+            return isGranted;
+        });
+        try (var job = new Job(budget)) {
+            leased[0] = () -> job.file("leased").toFile().mkdir();
+
+            assertThat(job.run(script(job))).isZero();
+            assertThat(job.complaint()).isEqualTo("" + 100 * MIB);
+            assertThat(Files.readAllLines(job.file("starts"))).hasSizeGreaterThan(1);
+        }
+        assertThat(budget.heldBytes).isZero();
+    }
+
+    @Test
+    void aModuleIsNotBlamedWhenOthersHaveTheMemory() throws Exception {
+        try (var job = new Job(new Budget(1000 * MIB, _ -> false))) {
+            assertThatThrownBy(() -> job.run(script(job), Duration.ZERO)).isInstanceOf(JobMemory.Unavailable.class);
+            assertThat(job.file("starts")).doesNotExist();
+        }
+    }
+
+    private static ProcessBuilder script(Job job) {
+        return new ProcessBuilder("bash", "-c", TAKES_100_MIB)
+                .directory(job.file("").toFile());
+    }
+}
