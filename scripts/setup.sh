@@ -52,6 +52,16 @@ download_promtool() {
   "${download[@]}" promtool 2>/dev/null || "${download[@]}" prometheus
 }
 
+# The AWS SDK for JavaScript is one of the real clients in the tests, and Debian does not package it.
+need_javascript_client() {
+  local source=$root/lab/src/test/clients/javascript installed=$root/build/javascript-client
+  ! cmp -s "$source/package-lock.json" "$installed/node_modules/installed-lock.json" || return 0
+  mkdir -p "$installed" && cp "$source"/package{,-lock}.json "$installed"
+  (cd "$installed" && npm ci --silent --ignore-scripts --no-audit --no-fund) ||
+    die "npm could not install the AWS SDK for JavaScript in $installed"
+  cp "$source/package-lock.json" "$installed/node_modules/installed-lock.json"
+}
+
 find_jdk() {
   local on_path home
   on_path=$(readlink -f "$(command -v javac)" 2>/dev/null || true)

@@ -4,9 +4,12 @@ import hashlib
 import io
 import json
 import os
+import socket
 import unittest
 import urllib.error
+import urllib.parse
 import urllib.request
+from unittest import mock
 
 import boto3
 from botocore.auth import SigV4Auth
@@ -15,6 +18,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 MIB = 1 << 20
+DAY = 24 * 3600  # The cluster's auth.max_url_life.
 BUCKET = "boto"
 
 
@@ -162,6 +166,29 @@ class Signatures(Case):
             self.assertEqual(fetch(get + "&tagging")[0], 403)
             self.assertEqual(fetch(put, "PUT", b"", {**typed, "x-amz-copy-source": "boto/secret"})[0], 403)
         self.assertEqual(fetch(other.generate_presigned_url("get_object", target, ExpiresIn=-5))[0], 403)
+
+    def test_a_presigned_url_lives_no_longer_than_the_cluster_allows(self):
+        target = {"Bucket": BUCKET, "Key": "brief"}
+        one.put_object(**target)
+        for signer in other, client("COMPUTE_NODE", signature_version="s3v4"):
+            self.assertEqual(fetch(signer.generate_presigned_url("get_object", target, ExpiresIn=DAY))[0], 200)
+            self.assertEqual(fetch(signer.generate_presigned_url("get_object", target, ExpiresIn=DAY + 600))[0], 403)
+
+    def test_version_2_signs_the_bucket_in_the_host_and_the_headers_in_the_query(self):
+        node = urllib.parse.urlsplit(os.environ["COMPUTE_NODE"])
+        config = Config(signature_version="s3", s3={"addressing_style": "virtual"})
+        signer = boto3.client("s3", endpoint_url=f"http://s3.localhost:{node.port}", config=config)
+        put = signer.generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "v2", "Metadata": {"by": "me"}})
+        self.assertIn(f"//{BUCKET}.s3.localhost", put)
+
+        resolve, untyped = socket.getaddrinfo, {"Content-Type": ""}
+        with mock.patch("socket.getaddrinfo", lambda _, *rest: resolve(node.hostname, *rest)):
+            self.assertEqual(fetch(put, "PUT", b"hello", untyped)[0], 200)
+            self.assertEqual(fetch(put.replace(f"//{BUCKET}.", "//ready."), "PUT", b"", untyped)[0], 403)
+            self.assertEqual(fetch(put.replace("by=me", "by=you"), "PUT", b"", untyped)[0], 403)
+            self.assertEqual(fetch(put + "&x-amz-copy-source=boto/secret", "PUT", b"", untyped)[0], 403)
+            self.assertEqual(fetch(put, "PUT", b"", {**untyped, "If-Match": '"a guess"'})[0], 403)
+        self.assertEqual(one.head_object(Bucket=BUCKET, Key="v2")["Metadata"], {"by": "me"})
 
     def test_a_generic_signer_makes_a_key_that_signs_within_its_grants(self):
         request = AWSRequest("POST", os.environ["COMPUTE_NODE"] + "/v1/keys", data=b'{"write": ["boto/inbox/"]}')

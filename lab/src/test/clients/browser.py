@@ -4,6 +4,7 @@ Usage: DRIFTWOOD_TOKEN=... browser.py NODE_URL INVOCATION_ID [SCREENSHOT.png]
 """
 
 import base64
+import contextlib
 import itertools
 import json
 import os
@@ -55,28 +56,34 @@ class Browser:
         self.evaluate(f"document.querySelector('{form} button').click()")
 
 
-def main(node, invocation, screenshot=None):
+@contextlib.contextmanager
+def chromium():
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
         browser = Browser(profile)
         try:
-            browser.call("Emulation.setDeviceMetricsOverride", width=1200, height=900, deviceScaleFactor=1, mobile=False)
-            browser.call("Page.navigate", url=node + "/console")
-            browser.wait_for("token")
-            browser.enter("#login", "a guess")
-            browser.wait_for("not a token")
-            browser.enter("#login", os.environ["DRIFTWOOD_TOKEN"])
-            browser.wait_for("replicas")
-            browser.enter("#lookup", invocation)
-            print(browser.wait_for("Resumed on"))
-            print("dots:", browser.evaluate("document.querySelectorAll('#journey circle').length"))
-            if screenshot:
-                time.sleep(5)  # Loads are the difference between two refreshes.
-                image = browser.call("Page.captureScreenshot", captureBeyondViewport=True)["data"]
-                with open(screenshot, "wb") as file:
-                    file.write(base64.b64decode(image))
+            yield browser
         finally:
             browser.process.terminate()
             browser.process.wait()
+
+
+def main(node, invocation, screenshot=None):
+    with chromium() as browser:
+        browser.call("Emulation.setDeviceMetricsOverride", width=1200, height=900, deviceScaleFactor=1, mobile=False)
+        browser.call("Page.navigate", url=node + "/console")
+        browser.wait_for("token")
+        browser.enter("#login", "a guess")
+        browser.wait_for("not a token")
+        browser.enter("#login", os.environ["DRIFTWOOD_TOKEN"])
+        browser.wait_for("replicas")
+        browser.enter("#lookup", invocation)
+        print(browser.wait_for("Resumed on"))
+        print("dots:", browser.evaluate("document.querySelectorAll('#journey circle').length"))
+        if screenshot:
+            time.sleep(5)  # Loads are the difference between two refreshes.
+            image = browser.call("Page.captureScreenshot", captureBeyondViewport=True)["data"]
+            with open(screenshot, "wb") as file:
+                file.write(base64.b64decode(image))
 
 
 if __name__ == "__main__":

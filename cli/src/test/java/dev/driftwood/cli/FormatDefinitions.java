@@ -54,7 +54,7 @@ final class FormatDefinitions {
             "store.file.Shelf#folderOf|pathOf|nameOf",
             "invocation.home.Digests#.*",
             "gateway.auth.Credentials#derive",
-            "gateway.s3.Staging#TARGET|partName|idPrefixAt");
+            "gateway.s3.Staging#partName|idPrefixAt");
 
     /** What is under these packages is made afresh by each process, or never leaves it. */
     private static final Pattern NOT_STORED =
@@ -119,7 +119,7 @@ final class FormatDefinitions {
                 } else if (called.equals("Metadata.<init>")) {
                     code.stream()
                             .flatMap(instruction -> literalIn(instruction).stream())
-                            .filter(literal -> literal.matches("'[a-z][a-z0-9_-]*'"))
+                            .filter(literal -> literal.matches("'[a-z:][a-z0-9_-]*'"))
                             .forEach(literal -> lines.add("name " + called + " " + literal));
                 } else if (PACKS_A_NUMBER.matcher(called).matches()) {
                     addCode(method);

@@ -16,6 +16,7 @@ public enum FormatVersion {
             "Disk levels between replicas, the periods that records are kept, and a member's note of its cluster"),
     V4("cbf8c1c4d820", "Blocked and suspended invocations"),
     V5("6496df2e2ef1", "Witnesses on standby"),
+    V6("082f4e8ba51c", "Multipart uploads note their creator, and objects their upload"),
     ;
 
     private final String fingerprint;

@@ -5,6 +5,7 @@ import java.security.NoSuchAlgorithmException;
 
 /** New digests, made by copying. Finding one by its name costs more than hashing a key does. */
 public enum Hashing {
+    SHA_512("SHA-512"),
     SHA_256("SHA-256"),
     SHA_1("SHA-1"),
     MD5("MD5");

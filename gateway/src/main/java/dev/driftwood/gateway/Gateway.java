@@ -17,12 +17,14 @@ import dev.driftwood.gateway.api.NodeEndpoints;
 import dev.driftwood.gateway.api.OutputEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
+import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.console.Console;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.keys.KeyEndpoints;
 import dev.driftwood.gateway.keys.Keys;
 import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.store.ObjectStore;
@@ -45,7 +47,9 @@ public final class Gateway implements AutoCloseable {
     public record Settings(
             InetSocketAddress address,
             Optional<Tls> tls,
+            HostAddressing addressing,
             Credentials credentials,
+            UrlLifetime urlLifetime,
             long bodyBytes,
             long connectionBytes) {}
 
@@ -66,13 +70,15 @@ public final class Gateway implements AutoCloseable {
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
         var keys = new Keys(node.store());
-        var authenticator = new Authenticator(settings.credentials(), keys::permissionsOf, clock);
+        var authenticator =
+                new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
         var s3 = new S3Api(node.store(), admission("http_objects", 3 * quarter, node.turnstile(), meters), clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions()::hotObjects);
         var invocations = new InvocationEndpoints(node.functions().invocations());
         List<Endpoint> endpoints = Stream.of(
                         invocations.endpoints(),
-                        new OutputEndpoints(invocations, authenticator, s3::download, clock).endpoints(),
+                        new OutputEndpoints(invocations, authenticator, s3::download, settings.urlLifetime(), clock)
+                                .endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),
                         new ClusterEndpoints(node.membership(), node.maps(), node.groups()).endpoints(),
                         new NodeEndpoints(node.isReady(), node.scrapeMetrics(), node.functions()::usePlacement)
@@ -82,7 +88,7 @@ public final class Gateway implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         var json = new JsonApi(endpoints, admission("http_requests", quarter, node.turnstile(), meters));
-        var router = new Router(authenticator, json, s3, meters);
+        var router = new Router(authenticator, settings.addressing(), json, s3, meters);
         this.server = new HttpServer(
                 settings.address(), settings.tls(), HttpLimits.within(settings.connectionBytes()), router);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)

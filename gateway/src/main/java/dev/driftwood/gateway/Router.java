@@ -3,21 +3,26 @@ package dev.driftwood.gateway;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Authenticator.Authenticated;
-import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
 import dev.driftwood.gateway.http.Handler;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.StoreFailures;
+import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
+import dev.driftwood.store.object.ObjectName;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +36,18 @@ final class Router implements Handler {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    /** Chromium's player fetches a clip again from the page that it builds, which needs the origin but no script. */
+    private static final Pattern PLAYED = Pattern.compile("(audio|video)/[\\w.-]+( *;[^,]*)?");
+
     private final Authenticator authenticator;
+    private final HostAddressing addressing;
     private final JsonApi json;
     private final S3Api s3;
     private final Meter.MeterProvider<Timer> requests;
 
-    Router(Authenticator authenticator, JsonApi json, S3Api s3, MeterRegistry meters) {
+    Router(Authenticator authenticator, HostAddressing addressing, JsonApi json, S3Api s3, MeterRegistry meters) {
         this.authenticator = authenticator;
+        this.addressing = addressing;
         this.json = json;
         this.s3 = s3;
         this.requests = Timer.builder("driftwood.http.requests")
@@ -49,16 +59,23 @@ final class Router implements Handler {
     @Override
     public void handle(Exchange exchange) throws IOException {
         long start = System.nanoTime();
-        Api api = json.owns(exchange.rawPath()) ? json : s3;
+        Optional<String> bucket = addressing.bucketIn(exchange.host());
+        // Under a bucket's own host name every path is a key, even one that starts with /v1/.
+        Api api = bucket.isEmpty() && json.owns(exchange.rawPath()) ? json : s3;
         String operation = "unrouted";
         try {
             Request request = exchange.request();
-            Authenticated known = api.isOpenToAll(request)
-                    ? new Authenticated(request, Caller.NOBODY)
-                    : authenticator.authenticate(request);
+            if (bucket.isPresent()) {
+                Target target = request.target().inBucket(ObjectName.checkBucket(bucket.get()));
+                request = request.withHead(target, request.headers());
+            } else if (api instanceof S3Api) {
+                addressing.requirePathStyle(exchange.host());
+            }
+            Authenticated known =
+                    api.isOpenToAll(request) ? Authenticator.anonymous(request) : authenticator.authenticate(request);
             Api.Route route = api.route(known.request(), known.caller());
             operation = route.operation();
-            exchange.send(route.answer().get());
+            exchange.send(sandboxed(route.answer().get()));
         } catch (RequestFailure failure) {
             fail(exchange, api, failure);
         } catch (RuntimeException thrown) {
@@ -78,6 +95,19 @@ final class Router implements Handler {
         if (exchange.status() != 0) {
             throw failure;
         }
-        exchange.send(api.render(failure, exchange));
+        exchange.send(sandboxed(api.render(failure, exchange)));
+    }
+
+    /**
+     * Objects are served from the same origin as the console, with whatever type their writer chose. So a browser is told
+     * to run no script in any response, to give it an origin of its own, and not to guess at its type. A page of the
+     * node's own must ask for another policy.
+     */
+    private static Response sandboxed(Response response) {
+        boolean isPlayed = response.header("Content-Type")
+                .filter(PLAYED.asMatchPredicate())
+                .isPresent();
+        return response.withDefault("Content-Security-Policy", isPlayed ? "sandbox allow-same-origin" : "sandbox")
+                .with("X-Content-Type-Options", "nosniff");
     }
 }

@@ -7,8 +7,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One node's TLS. Peers speak TLS 1.3, and both ends show a certificate from the cluster's authority. A peer is known by
@@ -23,7 +28,7 @@ public final class Tls {
     private final SslContext listening;
     private final SslContext serving;
     private final Optional<Revocations> revocations;
-    private final Instant expiry;
+    private final X509Certificate own;
 
     /** @throws IOException unless the files would let this node talk to a peer, with the reason */
     public Tls(String node, NodeCertificate files, Optional<Revocations> revocations) throws IOException {
@@ -49,7 +54,7 @@ public final class Tls {
         } catch (IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
-        expiry = rehearse(node, files).certificate().getNotAfter().toInstant();
+        own = rehearse(node, files).certificate();
     }
 
     public PeerSession forDialler(ByteBufAllocator allocator) {
@@ -65,7 +70,19 @@ public final class Tls {
     }
 
     public Instant expiry() {
-        return expiry;
+        return own.getNotAfter().toInstant();
+    }
+
+    /** The hosts by which the certificate lets clients call this node. */
+    public List<String> hostNames() {
+        try {
+            return Stream.ofNullable(own.getSubjectAlternativeNames())
+                    .flatMap(Collection::stream)
+                    .map(typeAndName -> String.valueOf(typeAndName.get(1)))
+                    .toList();
+        } catch (CertificateParsingException e) {
+            throw new IllegalStateException("a certificate that has passed a handshake is malformed", e);
+        }
     }
 
     public Optional<Revocations> revocations() {

@@ -4,6 +4,7 @@ import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.route.RequestAdmission;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,6 +22,7 @@ public record Endpoint(
         String method,
         String path,
         Audience audience,
+        AcceptedInputs inputs,
         Action action,
         Function<RequestFailure, Response> errors) {
 
@@ -44,17 +46,21 @@ public record Endpoint(
         Response run(Call call) throws IOException;
     }
 
-    /** It is for the owner alone, until it is opened to others. */
+    /** It is for the owner alone, until it is opened to others, and takes no parameter and no body. */
     public static Endpoint of(String operation, String method, String path, Action action) {
-        return new Endpoint(operation, method, path, Audience.OWNER, action, Json::error);
+        return new Endpoint(operation, method, path, Audience.OWNER, AcceptedInputs.NONE, action, Json::error);
     }
 
     public Endpoint openTo(Audience others) {
-        return new Endpoint(operation, method, path, others, action, errors);
+        return new Endpoint(operation, method, path, others, inputs, action, errors);
+    }
+
+    public Endpoint accepting(AcceptedInputs others) {
+        return new Endpoint(operation, method, path, audience, others, action, errors);
     }
 
     public Endpoint withErrors(Function<RequestFailure, Response> wording) {
-        return new Endpoint(operation, method, path, audience, action, wording);
+        return new Endpoint(operation, method, path, audience, inputs, action, wording);
     }
 
     void authorize(Caller caller, String variable) throws RequestFailure {

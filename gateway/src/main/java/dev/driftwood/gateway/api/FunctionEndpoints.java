@@ -8,6 +8,7 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
@@ -40,7 +41,10 @@ public record FunctionEndpoints(Functions functions) {
 
     public List<Endpoint> endpoints() {
         return List.of(
-                Endpoint.of("deploy", "PUT", "/v1/functions/{name}", this::deploy),
+                Endpoint.of("deploy", "PUT", "/v1/functions/{name}", this::deploy)
+                        .accepting(AcceptedInputs.NONE
+                                .withParameters(MEMORY, CPU, OUTPUT, WRITTEN, EFFECTS, "read...", "write...")
+                                .withBody()),
                 Endpoint.of("find_function", "GET", "/v1/functions/{name}", call -> find(call.variable()))
                         .openTo(Audience.INVOKERS),
                 Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list())
@@ -86,8 +90,6 @@ public record FunctionEndpoints(Functions functions) {
             for (Target.Parameter parameter : query.parameters()) {
                 if (limits.containsKey(parameter.name())) {
                     limits.put(parameter.name(), Long.parseLong(parameter.value()));
-                } else if (!parameter.name().matches("read|write|X-Amz-.*")) {
-                    throw new IllegalArgumentException(parameter.name() + " is not one of " + limits.keySet());
                 }
             }
             return new Limits(

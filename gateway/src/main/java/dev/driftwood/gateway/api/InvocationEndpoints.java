@@ -10,6 +10,7 @@ import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.invocation.InvocationReply;
 import dev.driftwood.invocation.InvocationRequest;
@@ -49,6 +50,9 @@ public final class InvocationEndpoints {
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("invoke", "POST", "/v1/functions/{name}/invocations", this::invoke)
+                        .accepting(AcceptedInputs.NONE
+                                .withHeaders("idempotency-key")
+                                .withBody())
                         .openTo(Audience.INVOKERS)
                         .withErrors(failure -> withoutRecord(null, failure)),
                 Endpoint.of("find_invocation", "GET", "/v1/invocations/{id}", this::find)

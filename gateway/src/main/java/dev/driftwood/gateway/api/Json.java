@@ -2,6 +2,7 @@ package dev.driftwood.gateway.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -60,7 +61,9 @@ public final class Json {
 
     public static <T> T parse(byte[] body, Class<T> type) throws RequestFailure {
         try {
-            return Optional.ofNullable(MAPPER.readValue(wellFormed(body), type))
+            return Optional.ofNullable(MAPPER.readerFor(type)
+                            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                            .<T>readValue(wellFormed(body)))
                     .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because("The body must be a JSON object."));
         } catch (JsonProcessingException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("The body does not fit: " + e.getOriginalMessage());

@@ -11,6 +11,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.RequestAdmission;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -48,11 +49,12 @@ public final class JsonApi implements Api {
     }
 
     @Override
-    public Route route(Request request, Caller caller) throws RequestFailure {
+    public Route route(Request request, Caller caller) throws IOException {
         String path = request.target().path();
         Endpoint endpoint = find(request.method(), path).orElseThrow(() -> noEndpoint(path));
         var call = new Endpoint.Call(request, caller, endpoint.match(path).orElseThrow(), admission);
         endpoint.authorize(caller, call.variable());
+        endpoint.inputs().check(request, ErrorCode.INVALID_ARGUMENT);
         return new Route(endpoint.operation(), () -> endpoint.action().run(call));
     }
 

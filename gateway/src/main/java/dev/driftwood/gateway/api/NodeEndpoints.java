@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.placement.Policy;
 import java.io.IOException;
 import java.util.Arrays;
@@ -32,7 +33,8 @@ public record NodeEndpoints(BooleanSupplier isReady, Supplier<String> scrape, Co
         return List.of(
                 Endpoint.of("health", "GET", "/v1/health", _ -> health()).openTo(Audience.ANYBODY),
                 Endpoint.of("metrics", "GET", "/metrics", _ -> metrics()).openTo(Audience.MONITORS),
-                Endpoint.of("use_placement", "PUT", "/v1/node/placement", this::changePlacement));
+                Endpoint.of("use_placement", "PUT", "/v1/node/placement", this::changePlacement)
+                        .accepting(AcceptedInputs.NONE.withBody()));
     }
 
     private Response health() {

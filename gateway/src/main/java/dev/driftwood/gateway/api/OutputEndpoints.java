@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.OutputUrl;
+import dev.driftwood.gateway.auth.UrlLifetime;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.InvocationRecord;
 import dev.driftwood.store.object.ObjectName;
 import java.io.IOException;
@@ -24,9 +26,12 @@ import java.util.List;
  * its record is kept. Whoever holds a URL is a stranger, and learns of a failure only its code and its id.
  */
 public record OutputEndpoints(
-        InvocationEndpoints invocations, Authenticator authenticator, Downloads downloads, InstantSource clock) {
+        InvocationEndpoints invocations,
+        Authenticator authenticator,
+        Downloads downloads,
+        UrlLifetime allowed,
+        InstantSource clock) {
     private static final Duration USUAL_LIFETIME = Duration.ofHours(1);
-    private static final Duration MAX_LIFETIME = Duration.ofDays(365);
 
     /** Answers a {@code GET} with an object, ranges and conditions included. */
     @FunctionalInterface
@@ -39,17 +44,30 @@ public record OutputEndpoints(
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("sign_url", "POST", "/v1/functions/{name}/urls", this::sign)
+                        .accepting(
+                                AcceptedInputs.NONE.withParameters("expires_in").withBody())
                         .openTo(Audience.INVOKERS),
                 Endpoint.of("output", "GET", "/v1/functions/{name}/output", this::serve)
+                        .accepting(AcceptedInputs.NONE
+                                .withParameters("arguments", "expires", "key", "signature")
+                                .withHeaders(
+                                        "if-match",
+                                        "if-none-match",
+                                        "if-modified-since",
+                                        "if-unmodified-since",
+                                        "if-range",
+                                        "range"))
                         .openTo(Audience.INVOKERS)
                         .withErrors(failure -> Json.error(failure).with("Cache-Control", "no-store")));
     }
 
     private Response sign(Endpoint.Call call) throws IOException {
-        String seconds = call.request().target().parameter("expires_in").orElse("" + USUAL_LIFETIME.toSeconds());
-        if (!seconds.matches("\\d{1,9}") || Long.parseLong(seconds) > MAX_LIFETIME.toSeconds()) {
-            throw ErrorCode.INVALID_ARGUMENT.because("expires_in is in seconds, at most " + MAX_LIFETIME.toSeconds());
+        long usual = Math.min(USUAL_LIFETIME.toSeconds(), allowed.longest().toSeconds());
+        String seconds = call.request().target().parameter("expires_in").orElse(Long.toString(usual));
+        if (!seconds.matches("\\d{1,9}")) {
+            throw ErrorCode.INVALID_ARGUMENT.because("expires_in is a number of seconds.");
         }
+        allowed.require(Duration.ofSeconds(Long.parseLong(seconds)), ErrorCode.INVALID_ARGUMENT);
         Instant expires = Instant.ofEpochSecond(clock.instant().getEpochSecond() + Long.parseLong(seconds));
         var url = new OutputUrl(call.variable(), InvocationEndpoints.arguments(call), expires);
         String signed = url.signedBy(authenticator.credentialsOf(call.caller()));
@@ -66,8 +84,7 @@ public record OutputEndpoints(
                 Math.max(0, Duration.between(clock.instant(), url.expires()).toSeconds());
         return downloads
                 .serve(ObjectName.parse(output), call.request())
-                .with("Cache-Control", "public, max-age=" + secondsLeft)
-                .with("Content-Security-Policy", "sandbox");
+                .with("Cache-Control", "public, max-age=" + secondsLeft);
     }
 
     private static String outputOf(InvocationRecord record) throws RequestFailure {

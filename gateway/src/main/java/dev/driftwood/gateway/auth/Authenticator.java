@@ -6,6 +6,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -21,16 +22,30 @@ public final class Authenticator {
 
     private final Credentials owner;
     private final Function<String, Optional<Permissions>> keys;
+    private final UrlLifetime urlLifetime;
     private final InstantSource clock;
 
-    /** @param request its body is unwrapped, and throws at its end unless it is what the sender vouched for */
+    /**
+     * @param request its parameters that stand for headers have become headers, and those of a presigned URL's signature
+     *     are gone. Its body is unwrapped, and throws at its end unless it is what the sender vouched for
+     */
     public record Authenticated(Request request, Caller caller) {}
 
     /** @param keys what an access key may do, unless it has been revoked */
-    public Authenticator(Credentials owner, Function<String, Optional<Permissions>> keys, InstantSource clock) {
+    public Authenticator(
+            Credentials owner,
+            Function<String, Optional<Permissions>> keys,
+            UrlLifetime urlLifetime,
+            InstantSource clock) {
         this.owner = owner;
         this.keys = keys;
+        this.urlLifetime = urlLifetime;
         this.clock = clock;
+    }
+
+    /** For a request that anybody may make. */
+    public static Authenticated anonymous(Request request) throws RequestFailure {
+        return new Authenticated(QueryHeaders.moveToHeaders(request), Caller.NOBODY);
     }
 
     public Authenticated authenticate(Request request) throws IOException {
@@ -43,14 +58,19 @@ public final class Authenticator {
             return signedInHeader(request, SignatureV4.fromHeader(request, authorization));
         }
         if (request.target().has("X-Amz-Signature")) {
-            String payloadHash = request.header(Payload.SHA256_HEADER).orElse(Payload.UNSIGNED);
-            return signed(request, SignatureV4.fromQuery(request.target()), payloadHash);
+            SignatureV4 signature = SignatureV4.fromQuery(request.target());
+            refuseUnsignedEtagConditions(request, signature.signedHeaders());
+            String payloadHash = QueryHeaders.moveToHeaders(request)
+                    .header(Payload.SHA256_HEADER)
+                    .orElse(Payload.UNSIGNED);
+            return signed(request, signature, payloadHash);
         }
         if (request.target().has("AWSAccessKeyId")) {
-            return admit(request, PresignedV2.signerOf(request, owner, clock.instant()), Optional.empty());
+            refuseUnsignedEtagConditions(request, List.of());
+            return admit(request, PresignedV2.signerOf(request, owner, urlLifetime, clock.instant()), Optional.empty());
         }
         if (OutputUrl.isSigned(request.target())) {
-            return admit(request, OutputUrl.signerOf(request, owner, clock.instant()), Optional.empty());
+            return admit(request, OutputUrl.signerOf(request, owner, urlLifetime, clock.instant()), Optional.empty());
         }
         throw ErrorCode.UNAUTHENTICATED.because(
                 "Send 'Authorization: Bearer TOKEN', or sign the request with AWS Signature Version 4.");
@@ -59,6 +79,16 @@ public final class Authenticator {
     /** The credentials that a caller has proved to hold. */
     public Credentials credentialsOf(Caller caller) throws RequestFailure {
         return owner.named(caller.accessKey());
+    }
+
+    /** Otherwise the holder of a URL for one write could use its signer's right to read, to test guesses at an ETag. */
+    private static void refuseUnsignedEtagConditions(Request request, List<String> signedHeaders)
+            throws RequestFailure {
+        for (String name : List.of("if-match", "if-none-match")) {
+            if (!request.isRead() && !request.header(name).orElse("*").equals("*") && !signedHeaders.contains(name)) {
+                throw ErrorCode.ACCESS_DENIED.because("The header " + name + " must be signed, unless it is *.");
+            }
+        }
     }
 
     private Credentials bearerOf(String token) throws RequestFailure {
@@ -86,7 +116,7 @@ public final class Authenticator {
 
     private Authenticated signed(Request request, SignatureV4 signature, String payloadHash) throws RequestFailure {
         Credentials signer = owner.named(signature.accessKey());
-        signature.checkTime(clock.instant());
+        signature.checkTime(clock.instant(), urlLifetime);
         return admit(request, signer, Optional.of(signature.verify(request, payloadHash, signer)));
     }
 
@@ -97,6 +127,7 @@ public final class Authenticator {
                 ? Permissions.ALL
                 : keys.apply(proved.accessKey())
                         .orElseThrow(() -> ErrorCode.INVALID_ACCESS_KEY_ID.because("This key has been revoked."));
-        return new Authenticated(Payload.unwrap(request, chain), new Caller(proved.accessKey(), isOwner, permissions));
+        Request plain = Payload.unwrap(QueryHeaders.moveToHeaders(request), chain);
+        return new Authenticated(plain, new Caller(proved.accessKey(), isOwner, permissions));
     }
 }

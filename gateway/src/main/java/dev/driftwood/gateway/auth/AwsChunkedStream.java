@@ -37,6 +37,7 @@ final class AwsChunkedStream extends BlockInputStream {
     private final InputStream source;
     private final long declaredLength;
     private final Optional<SignatureChain> chain;
+    private final String announcedTrailer;
     private final MessageDigest chunkDigest = Hashing.SHA_256.begin();
     private final Map<String, String> trailers = new LinkedHashMap<>();
     private String chunkSignature = "";
@@ -45,10 +46,11 @@ final class AwsChunkedStream extends BlockInputStream {
     private boolean ended;
 
     /** The length is -1 if the client did not declare it. Without a chain, chunks are not signed. */
-    AwsChunkedStream(InputStream source, long declaredLength, Optional<SignatureChain> chain) {
+    AwsChunkedStream(InputStream source, long declaredLength, Optional<SignatureChain> chain, String announcedTrailer) {
         this.source = source;
         this.declaredLength = declaredLength;
         this.chain = chain;
+        this.announcedTrailer = announcedTrailer;
     }
 
     /** A trailer's value, once the stream has ended. */
@@ -117,6 +119,9 @@ final class AwsChunkedStream extends BlockInputStream {
             }
         }
         String signature = String.valueOf(trailers.remove(TRAILER_SIGNATURE));
+        if (!trailers.keySet().stream().allMatch(announcedTrailer::equalsIgnoreCase)) {
+            throw malformed("it has a trailer that x-amz-trailer did not announce");
+        }
         if (chain.isPresent() && !trailers.isEmpty()) {
             var signed = new StringBuilder();
             trailers.forEach((name, value) -> signed.append(name + ":" + value + "\n"));

@@ -7,18 +7,28 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 
 /** The digests that S3 clients send along with a body. */
-enum BodyDigest {
+public enum BodyDigest {
     MD5("content-md5", 16),
+    CHECKSUM_MD5("x-amz-checksum-md5", 16),
     SHA1("x-amz-checksum-sha1", 20),
     SHA256("x-amz-checksum-sha256", 32),
+    SHA512("x-amz-checksum-sha512", 64),
     CRC_32("x-amz-checksum-crc32", 4),
     CRC_32C("x-amz-checksum-crc32c", 4),
     CRC_64_NVME("x-amz-checksum-crc64nvme", 8);
+
+    /** Those that S3 calls checksums, which is all but {@code Content-MD5}. */
+    public static final List<BodyDigest> CHECKSUMS =
+            Arrays.stream(values()).filter(digest -> digest != MD5).toList();
+
+    private static final String PREFIX = "x-amz-checksum-";
 
     private final String header;
     private final int bytes;
@@ -35,11 +45,25 @@ enum BodyDigest {
                 .orElseThrow(() -> ErrorCode.NOT_IMPLEMENTED.because("The checksum " + header + " is not supported."));
     }
 
-    String header() {
+    public static BodyDigest forAlgorithm(String algorithm) throws RequestFailure {
+        return forHeader(PREFIX + algorithm);
+    }
+
+    public String header() {
         return header;
     }
 
-    byte[] decode(String base64) throws RequestFailure {
+    /** A checksum's name as S3 spells it, such as {@code CRC32C}. */
+    String algorithm() {
+        return header.substring(PREFIX.length()).toUpperCase(Locale.ROOT);
+    }
+
+    /** The XML element that holds such a checksum. */
+    public String element() {
+        return "Checksum" + algorithm();
+    }
+
+    public byte[] decode(String base64) throws RequestFailure {
         try {
             byte[] value = Base64.getDecoder().decode(base64);
             if (value.length == bytes) {
@@ -51,11 +75,12 @@ enum BodyDigest {
         }
     }
 
-    MessageDigest start() {
+    public MessageDigest start() {
         return switch (this) {
-            case MD5 -> Hashing.MD5.begin();
+            case MD5, CHECKSUM_MD5 -> Hashing.MD5.begin();
             case SHA1 -> Hashing.SHA_1.begin();
             case SHA256 -> Hashing.SHA_256.begin();
+            case SHA512 -> Hashing.SHA_512.begin();
             case CRC_32 -> new ChecksumDigest(new CRC32(), bytes);
             case CRC_32C -> new ChecksumDigest(new CRC32C(), bytes);
             case CRC_64_NVME -> new ChecksumDigest(new Crc64Nvme(), bytes);

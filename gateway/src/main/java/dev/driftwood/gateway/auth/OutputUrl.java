@@ -9,7 +9,6 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Target;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -28,7 +27,6 @@ public record OutputUrl(String function, String arguments, Instant expires) {
     private static final int MAX_LENGTH = 7 * 1024;
 
     private static final Pattern PATH = Pattern.compile("/v1/functions/([\\w.-]+)/output");
-    private static final Set<String> METHODS = Set.of("GET", "HEAD");
     private static final int PARAMETERS = 4;
 
     public static OutputUrl of(Target target) throws RequestFailure {
@@ -66,16 +64,15 @@ public record OutputUrl(String function, String arguments, Instant expires) {
         return target.has("signature") && PATH.matcher(target.path()).matches();
     }
 
-    static Credentials signerOf(Request request, Credentials owner, Instant now) throws RequestFailure {
+    static Credentials signerOf(Request request, Credentials owner, UrlLifetime allowed, Instant now)
+            throws RequestFailure {
         OutputUrl url = of(request.target());
         Credentials signer = owner.named(request.target().parameter("key").orElse(""));
         String offered = request.target().parameter("signature").orElse("");
-        if (!METHODS.contains(request.method()) || !Hashes.matches(offered, url.signature(signer))) {
+        if (!request.isRead() || !Hashes.matches(offered, url.signature(signer))) {
             throw Hashes.wrongSignature();
         }
-        if (now.isAfter(url.expires)) {
-            throw ErrorCode.ACCESS_DENIED.because("This URL has expired.");
-        }
+        allowed.check(url.expires, now);
         return signer;
     }
 

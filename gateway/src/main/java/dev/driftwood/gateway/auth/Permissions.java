@@ -24,6 +24,13 @@ public record Permissions(Grants objects, List<String> invoke, boolean monitor) 
         }
     }
 
+    /** A pattern such as {@code thumb*} would match no function, and so grant nothing. */
+    public static void checkFunctionNames(List<String> invoke) throws RequestFailure {
+        if (!invoke.stream().allMatch(name -> name.matches("\\*|[\\w.-]+"))) {
+            throw ErrorCode.INVALID_ARGUMENT.because("Each entry of invoke is the whole name of a function, or *.");
+        }
+    }
+
     boolean mayInvoke(String function) {
         return invoke.contains("*") || invoke.contains(function);
     }

@@ -12,30 +12,30 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.Locale;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** URLs presigned with Signature Version 2, which is what boto3 and the AWS CLI make unless they are told otherwise. */
 final class PresignedV2 {
-    private static final Set<String> OWN_PARAMETERS =
-            Set.of("AWSAccessKeyId", "Expires", "Signature", "content-type", "content-md5");
-
     private PresignedV2() {}
 
-    static Credentials signerOf(Request request, Credentials owner, Instant now) throws RequestFailure {
-        Target target = request.target();
+    static Credentials signerOf(Request sent, Credentials owner, UrlLifetime allowed, Instant now)
+            throws RequestFailure {
+        Target target = sent.target();
         Credentials credentials = owner.named(target.parameter("AWSAccessKeyId").orElse(""));
         String expires = target.parameter("Expires").orElse("");
-        if (!expires.matches("\\d{1,18}") || Long.parseLong(expires) < now.getEpochSecond()) {
-            throw ErrorCode.ACCESS_DENIED.because("Request has expired");
+        if (!expires.matches("\\d{1,15}")) {
+            throw ErrorCode.ACCESS_DENIED.because("Expires must be a time, in Unix seconds.");
         }
+        allowed.check(Instant.ofEpochSecond(Long.parseLong(expires)), now);
+        // This version signs the parameters that stand for headers as if they were headers.
+        Request request = QueryHeaders.moveToHeaders(sent);
         String signed = String.join(
                 "\n",
                 request.method(),
                 request.header("Content-MD5").orElse(""),
                 request.header("Content-Type").orElse(""),
                 expires,
-                amazonHeaders(request) + target.rawPath() + subresources(target));
+                amazonHeaders(request) + target.hostPrefix() + target.rawPath() + subresources(request.target()));
         byte[] expected = Hashes.hmac("HmacSHA1", credentials.secretKey().getBytes(UTF_8), signed.getBytes(UTF_8));
         if (!Hashes.matches(
                 target.parameter("Signature").orElse(""), Base64.getEncoder().encodeToString(expected))) {
@@ -58,8 +58,6 @@ final class PresignedV2 {
     /** Version 2 leaves unknown parameters unsigned. Here every one that has a meaning counts, so none can be added. */
     private static String subresources(Target target) {
         String query = target.parameters().stream()
-                .filter(parameter -> !OWN_PARAMETERS.contains(parameter.name()))
-                .filter(parameter -> !parameter.name().startsWith("x-amz-"))
                 .sorted(Comparator.comparing(Parameter::name))
                 .map(parameter -> parameter.name() + (parameter.value().isEmpty() ? "" : "=" + parameter.value()))
                 .collect(joining("&"));

@@ -37,7 +37,6 @@ record SignatureV4(
         List<String> signedHeaders,
         String signature) {
     static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    static final Duration MAX_LIFETIME = Duration.ofDays(7);
 
     private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
     private static final DateTimeFormatter TIMESTAMP =
@@ -64,8 +63,8 @@ record SignatureV4(
             throw malformed("X-Amz-Algorithm must be " + ALGORITHM);
         }
         String expires = target.parameter("X-Amz-Expires").orElse("");
-        if (!expires.matches("\\d{1,7}") || Long.parseLong(expires) > MAX_LIFETIME.toSeconds()) {
-            throw malformed("X-Amz-Expires must be a number of seconds, at most " + MAX_LIFETIME.toSeconds());
+        if (!expires.matches("\\d{1,9}")) {
+            throw malformed("X-Amz-Expires must be a number of seconds");
         }
         return of(
                 target.parameter("X-Amz-Credential").orElse(""),
@@ -92,15 +91,16 @@ record SignatureV4(
         return new SignatureV4(parts.group(1), parts.group(2), timestamp, lifetime, headers, signature);
     }
 
-    void checkTime(Instant now) throws RequestFailure {
+    void checkTime(Instant now, UrlLifetime allowed) throws RequestFailure {
         Duration age;
         try {
             age = Duration.between(Instant.from(TIMESTAMP.parse(timestamp)), now);
         } catch (DateTimeException e) {
             throw malformed("x-amz-date must look like 20270104T143700Z");
         }
-        if (lifetime.isPresent() && age.compareTo(lifetime.get()) > 0) {
-            throw ErrorCode.ACCESS_DENIED.because("Request has expired");
+        if (lifetime.isPresent()) {
+            allowed.require(lifetime.get(), ErrorCode.ACCESS_DENIED);
+            allowed.check(now.minus(age).plus(lifetime.get()), now);
         }
         if ((lifetime.isPresent() ? age.negated() : age.abs()).compareTo(MAX_CLOCK_SKEW) > 0) {
             throw ErrorCode.REQUEST_TIME_TOO_SKEWED.because("The time here is " + now + ". Check the client's clock.");

@@ -33,7 +33,8 @@ public final class Console {
     private static final int ASKED_AT_ONCE = 128;
     private static final String HTML = "text/html; charset=utf-8";
     private static final String NOTHING_FROM_OUTSIDE =
-            "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline'";
+            "default-src 'none'; connect-src 'self'; script-src 'unsafe-inline'; style-src 'unsafe-inline';"
+                    + " form-action 'none'; frame-ancestors 'none'";
 
     private final Transport transport;
     private final MapCache maps;
@@ -118,7 +119,9 @@ public final class Console {
                 activity.getPulledBytes());
     }
 
+    /** No other page may frame the console, or keep a handle on its window. */
     private static Response confined(Response page) {
-        return page.with("Content-Security-Policy", NOTHING_FROM_OUTSIDE);
+        return page.with("Content-Security-Policy", NOTHING_FROM_OUTSIDE)
+                .with("Cross-Origin-Opener-Policy", "same-origin");
     }
 }

@@ -43,6 +43,11 @@ public final class Exchange {
         return head.method().name();
     }
 
+    /** The {@code Host} header, which an old client may leave out. */
+    public String host() {
+        return head.headers().get("Host", "");
+    }
+
     /** The path as it was sent, for when the request cannot be decoded. */
     public String rawPath() {
         return head.uri().split("\\?", 2)[0];

@@ -20,6 +20,14 @@ public record Request(
         return headers.contains(name) ? Optional.of(String.join(",", headers.getAll(name))) : Optional.empty();
     }
 
+    public boolean isRead() {
+        return method.equals("GET") || method.equals("HEAD");
+    }
+
+    public Request withHead(Target target, HttpHeaders headers) {
+        return new Request(method, target, headers, length, body, clientsClock);
+    }
+
     public Request withBody(long length, InputStream body) {
         return new Request(method, target, headers, length, body, clientsClock);
     }

@@ -3,6 +3,7 @@ package dev.driftwood.gateway.http;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
+import java.util.Optional;
 
 /** A status and headers, and a body. */
 public final class Response {
@@ -44,6 +45,15 @@ public final class Response {
     public Response with(String name, Object value) {
         headers.set(name, value);
         return this;
+    }
+
+    /** Sets a header, unless it has been set. */
+    public Response withDefault(String name, Object value) {
+        return headers.contains(name) ? this : with(name, value);
+    }
+
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(headers.get(name));
     }
 
     public int status() {

@@ -9,6 +9,7 @@ import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.gateway.wire.StoredKey;
 import dev.driftwood.invocation.function.Grants;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public record KeyEndpoints(Keys keys, Credentials owner) {
 
     public List<Endpoint> endpoints() {
         return List.of(
-                Endpoint.of("create_key", "POST", "/v1/keys", this::create),
+                Endpoint.of("create_key", "POST", "/v1/keys", this::create).accepting(AcceptedInputs.NONE.withBody()),
                 Endpoint.of("list_keys", "GET", "/v1/keys", _ -> Json.response(200, Map.of("keys", keys.list()))),
                 Endpoint.of("revoke_key", "DELETE", "/v1/keys/{access_key}", call -> revoke(call.variable())));
     }
@@ -43,6 +44,7 @@ public record KeyEndpoints(Keys keys, Credentials owner) {
     private Response create(Endpoint.Call call) throws IOException {
         NewKey wanted = Json.parse(call.request().readBody(MAX_REQUEST_BYTES), NewKey.class);
         Grants grants = Permissions.parseGrants(wanted.read(), wanted.write());
+        Permissions.checkFunctionNames(wanted.invoke());
         Credentials credentials = owner.deriveNew();
         keys.create(
                 credentials.accessKey(),

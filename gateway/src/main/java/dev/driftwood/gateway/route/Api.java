@@ -15,7 +15,7 @@ public interface Api {
     Duration PATIENCE = Duration.ofSeconds(7);
 
     /** Decides what a request asks for, and refuses it if its caller may not, without doing any of it. */
-    Route route(Request request, Caller caller) throws RequestFailure;
+    Route route(Request request, Caller caller) throws IOException;
 
     /** Whether the request may be answered without knowing who sent it. */
     default boolean isOpenToAll(Request request) {

@@ -2,16 +2,24 @@ package dev.driftwood.gateway.s3;
 
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Bucket;
+import java.io.IOException;
 import java.util.Set;
 
 /** Creates, finds and deletes buckets. */
 final class Buckets {
     /** These paths are the node's own. */
     private static final Set<String> RESERVED = Set.of("console", "metrics");
+
+    /** The SDKs name their region here unasked. A cluster is one region, which answers to any name. */
+    private static final XmlRequest.Schema CONFIGURATION =
+            new XmlRequest.Schema("CreateBucketConfiguration", Set.of("LocationConstraint"));
+
+    private static final int MAX_CONFIGURATION_BYTES = 4096;
 
     private final Storage storage;
 
@@ -21,11 +29,7 @@ final class Buckets {
 
     Response list(Caller caller) {
         var document = XmlDocument.of("ListAllMyBucketsResult");
-        document.begin("Owner")
-                .add("ID", "driftwood")
-                .add("DisplayName", "driftwood")
-                .end();
-        document.begin("Buckets");
+        document.addOwner().begin("Buckets");
         for (Bucket bucket : storage.store().buckets(Api.deadline())) {
             if (caller.grants().reaches(bucket.name())) {
                 document.begin("Bucket")
@@ -41,7 +45,15 @@ final class Buckets {
      * Creating a bucket again succeeds, as it does in S3's first region, so a client can safely retry. It does so for any
      * key too, because some clients create a bucket before every upload.
      */
-    Response create(String bucket, Caller caller) throws RequestFailure {
+    Response create(String bucket, Request request, Caller caller) throws IOException {
+        // Any other body is probably an object whose sender believes that the bucket has been named elsewhere.
+        if (request.length() > MAX_CONFIGURATION_BYTES) {
+            throw XmlRequest.malformed("the path names a bucket, and this is too large to be its configuration");
+        }
+        byte[] configuration = request.readBody(MAX_CONFIGURATION_BYTES);
+        if (configuration.length > 0) {
+            XmlRequest.parse(configuration, CONFIGURATION);
+        }
         if (RESERVED.contains(bucket)) {
             throw ErrorCode.INVALID_BUCKET_NAME.because("The path /" + bucket + " is taken. Choose another name.");
         }

@@ -10,10 +10,14 @@ import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** What copying an object and copying a part have in common. */
 final class CopySource {
     static final String HEADER = "x-amz-copy-source";
+    static final String RANGE = HEADER + "-range";
+
+    private static final Pattern FIRST_AND_LAST = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
 
     private CopySource() {}
 
@@ -31,12 +35,22 @@ final class CopySource {
         if (!Preconditions.allowRead(request, HEADER + "-", object)) {
             throw Preconditions.failed();
         }
-        Optional<String> range = request.header(HEADER + "-range");
+        Optional<String> range = request.header(RANGE);
         if (range.isEmpty()) {
             return Slice.whole(object);
         }
-        return Slice.ofRange(object, range.get())
-                .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because("Write the range as bytes=FIRST-LAST."));
+        // A download's range is cut to fit the object, but a copy that was cut short would go unnoticed.
+        var ends = FIRST_AND_LAST.matcher(range.get());
+        if (!ends.matches()) {
+            throw ErrorCode.INVALID_ARGUMENT.because("Write the range as bytes=FIRST-LAST.");
+        }
+        long first = Long.parseLong(ends.group(1));
+        long last = Long.parseLong(ends.group(2));
+        if (last < first || last >= object.size()) {
+            throw ErrorCode.INVALID_ARGUMENT.because(
+                    "The range is not within the source object, which has " + object.size() + " bytes.");
+        }
+        return new Slice(object, first, last - first + 1);
     }
 
     static Response result(String root, WriteResult.Written written) {

@@ -2,7 +2,6 @@ package dev.driftwood.gateway.s3;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.auth.Caller;
-import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
@@ -27,6 +26,8 @@ final class Deletes {
     static final int CONCURRENCY = 64;
 
     private static final int MAX_BATCH = 1000;
+    private static final XmlRequest.Schema BATCH =
+            new XmlRequest.Schema("Delete", Set.of("Quiet"), "Object", Set.of("Key", "ETag"), MAX_BATCH);
 
     private final Storage storage;
 
@@ -34,20 +35,20 @@ final class Deletes {
         this.storage = storage;
     }
 
-    Response one(ObjectName name, Request request) throws RequestFailure {
-        WriteResult.Written written = delete(name, Preconditions.forWrite(request), Api.deadline());
+    Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
+        WriteResult.Written written = delete(name, Preconditions.forWrite(request, name, caller), Api.deadline());
         return Response.empty(204).with(ObjectHeaders.VERSION, written.version());
     }
 
     Response many(String bucket, Request request, Caller caller) throws IOException {
         try (var _ = XmlRequest.admit(storage.admission(), request)) {
-            XmlRequest batch = XmlRequest.read(request, "Object", MAX_BATCH);
+            XmlRequest batch = XmlRequest.read(request, BATCH);
+            boolean quiet = Listings.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();
             storage.requireBucket(bucket, deadline);
             List<Optional<RequestFailure>> failures = batch.items().stream()
                     .gather(Gatherers.mapConcurrent(CONCURRENCY, item -> tryDelete(bucket, item, caller, deadline)))
                     .toList();
-            boolean quiet = Boolean.parseBoolean(batch.fields().get("Quiet"));
             var result = XmlDocument.of("DeleteResult");
             for (int i = 0; i < failures.size(); i++) {
                 String key = batch.items().get(i).getOrDefault("Key", "");
@@ -67,15 +68,12 @@ final class Deletes {
 
     private Optional<RequestFailure> tryDelete(
             String bucket, Map<String, String> item, Caller caller, Deadline deadline) {
-        if (!Set.of("Key", "ETag").containsAll(item.keySet())) {
-            return Optional.of(ErrorCode.NOT_IMPLEMENTED.because("An entry may have only a Key and an ETag."));
-        }
         String etag = item.get("ETag");
         Condition condition = etag == null ? Condition.ALWAYS : Preconditions.matching(etag);
         try {
             ObjectName name = ObjectName.of(bucket, item.getOrDefault("Key", ""));
             caller.requireWrite(name.toString());
-            delete(name, condition, deadline);
+            delete(name, Preconditions.permitted(condition, name, caller), deadline);
             return Optional.empty();
         } catch (RequestFailure failure) {
             return Optional.of(failure);

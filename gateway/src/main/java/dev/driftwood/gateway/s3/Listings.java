@@ -29,13 +29,14 @@ final class Listings {
         Page page = fetch(bucket, query, marker);
         page.document.add("Marker", page.encoding.apply(marker));
         page.listing.next().ifPresent(next -> page.document.add("NextMarker", page.encoding.apply(next)));
-        return page.finish();
+        return page.finish(true);
     }
 
     Response version2(String bucket, Target query) throws RequestFailure {
         if (!query.parameter("list-type").orElseThrow().equals("2")) {
             throw ErrorCode.INVALID_ARGUMENT.because("list-type must be 2.");
         }
+        boolean withOwner = isTrue("fetch-owner", query.parameter("fetch-owner").orElse("false"));
         Optional<String> startAfter = query.parameter("start-after");
         Optional<String> token = query.parameter("continuation-token").filter(text -> !text.isEmpty());
         Page page = fetch(bucket, query, token.isPresent() ? lastKeyIn(token.get()) : startAfter.orElse(""));
@@ -45,7 +46,7 @@ final class Listings {
         startAfter.ifPresent(key -> page.document.add("StartAfter", page.encoding.apply(key)));
         token.ifPresent(text -> page.document.add("ContinuationToken", text));
         page.listing.next().ifPresent(next -> page.document.add("NextContinuationToken", tokenFor(next)));
-        return page.finish();
+        return page.finish(withOwner);
     }
 
     /** A page size or position from the query, cut to {@code most}. */
@@ -55,6 +56,13 @@ final class Listings {
             throw ErrorCode.INVALID_ARGUMENT.because(parameter + " must be a whole number, and not negative.");
         }
         return (int) Math.min(Long.parseLong(text), most);
+    }
+
+    static boolean isTrue(String name, String text) throws RequestFailure {
+        if (!text.strip().matches("(?i)true|false")) {
+            throw ErrorCode.INVALID_ARGUMENT.because(name + " must be true or false.");
+        }
+        return Boolean.parseBoolean(text.strip());
     }
 
     private Page fetch(String bucket, Target query, String after) throws RequestFailure {
@@ -98,11 +106,15 @@ final class Listings {
     }
 
     private record Page(Listing listing, XmlDocument document, UnaryOperator<String> encoding) {
-        Response finish() {
+        Response finish(boolean withOwner) {
             for (ObjectVersion object : listing.objects()) {
                 document.begin("Contents")
                         .add("Key", encoding.apply(object.name().key()));
-                document.describe(object).add("StorageClass", "STANDARD").end();
+                document.describe(object).add("StorageClass", "STANDARD");
+                if (withOwner) {
+                    document.addOwner();
+                }
+                document.end();
             }
             for (String prefix : listing.commonPrefixes()) {
                 document.begin("CommonPrefixes")

@@ -1,6 +1,8 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.cluster.Hashing;
+import dev.driftwood.gateway.auth.BodyDigest;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -10,15 +12,21 @@ import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,55 +35,82 @@ import org.slf4j.LoggerFactory;
  * at all, and afterwards is like any other.
  */
 final class MultipartUploads {
+    static final String OBJECT_SIZE = "x-amz-mp-object-size";
+
     private static final Logger log = LoggerFactory.getLogger(MultipartUploads.class);
     private static final long MIN_PART_BYTES = 5L << 20;
+
+    /** The note in an object's metadata that names the upload that made it. */
+    private static final String UPLOAD_ID = ObjectHeaders.NOTE_PREFIX + "upload";
+
+    private static final XmlRequest.Schema COMPLETION = new XmlRequest.Schema(
+            "CompleteMultipartUpload",
+            Set.of(),
+            "Part",
+            Stream.concat(
+                            Stream.of("PartNumber", "ETag"),
+                            BodyDigest.CHECKSUMS.stream().map(BodyDigest::element))
+                    .collect(Collectors.toUnmodifiableSet()),
+            Staging.MAX_PARTS);
 
     private final Storage storage;
     private final Staging staging;
 
     /** A part as the completing request names it. */
-    private record NamedPart(int number, String etag) {}
+    private record NamedPart(int number, String etag, Map<String, String> elements) {}
 
     MultipartUploads(Storage storage, Staging staging) {
         this.storage = storage;
         this.staging = staging;
     }
 
-    Response create(ObjectName name, Request request) throws RequestFailure {
+    Response create(ObjectName name, Request request, Caller caller) throws RequestFailure {
+        MultipartChecksums.requireSupported(request);
         Metadata metadata = ObjectHeaders.toMetadata(request);
         storage.requireBucket(name.bucket(), Api.deadline());
         return XmlDocument.about("InitiateMultipartUploadResult", name)
-                .add("UploadId", staging.create(name, metadata))
+                .add("UploadId", staging.create(name, metadata, caller))
                 .toResponse();
     }
 
-    Response putPart(ObjectName name, Request request) throws IOException {
-        WriteResult.Written part = storage.upload(partName(name, request), request, Metadata.NONE, Condition.ALWAYS);
-        return Response.empty(200).with("ETag", Preconditions.quote(part.etag()));
+    Response putPart(ObjectName name, Request request, Caller caller) throws IOException {
+        WriteResult.Written part =
+                storage.upload(partName(name, request, caller), request, Metadata.NONE, Condition.ALWAYS);
+        return ObjectHeaders.confirmChecksums(
+                Response.empty(200).with("ETag", Preconditions.quote(part.etag())), request);
     }
 
-    Response copyPart(ObjectName name, Request request) throws IOException {
-        ObjectName part = partName(name, request);
+    Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
+        ObjectName part = partName(name, request, caller);
         List<Slice> source = List.of(CopySource.open(storage, request));
         return CopySource.result(
-                "CopyPartResult", storage.join(part, source, Metadata.NONE, Condition.ALWAYS, Optional.empty()));
+                "CopyPartResult",
+                storage.join(new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source, UnaryOperator.identity()));
     }
 
-    Response complete(ObjectName name, Request request) throws IOException {
-        Condition condition = Preconditions.forWrite(request);
+    Response complete(ObjectName name, Request request, Caller caller) throws IOException {
+        Condition condition = Preconditions.forWrite(request, name, caller);
+        MultipartChecksums.requireSupported(request);
         List<NamedPart> named = namedParts(request);
         String etag = etagOf(named);
-        Optional<Upload> upload = staging.find(name, uploadId(request));
+        Optional<Upload> upload = staging.find(name, uploadId(request), caller);
         if (upload.isEmpty()) {
-            // The client may be repeating a completion whose answer it never got.
+            // The client may be repeating a completion whose answer it never got. Matching the ETag alone would
+            // let anybody who may write test guesses at it.
             ObjectVersion object = storage.store()
                     .open(name, Api.deadline())
+                    .filter(current ->
+                            uploadId(request).equals(current.metadata().user().get(UPLOAD_ID)))
                     .filter(current -> current.etag().equals(etag))
                     .orElseThrow(Staging::noSuchUpload);
             return completed(name, new WriteResult.Written(object.version(), object.size(), etag));
         }
         List<Slice> parts = pin(upload.get(), named);
-        WriteResult.Written written = storage.join(name, parts, upload.get().metadata(), condition, Optional.of(etag));
+        requireAnnouncedSize(request, parts);
+        var checksums = new MultipartChecksums(
+                request, named.stream().map(NamedPart::elements).toList(), parts);
+        var put = new PutRequest(name, metadataOf(upload.get()), condition, Optional.of(etag));
+        WriteResult.Written written = storage.join(put, parts, checksums::verifying);
         try {
             staging.remove(upload.get(), parts.stream().map(Slice::object));
         } catch (StoreException e) {
@@ -84,22 +119,21 @@ final class MultipartUploads {
         return completed(name, written);
     }
 
-    Response abort(ObjectName name, Request request) throws RequestFailure {
-        Upload upload = staging.require(name, uploadId(request));
+    Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
+        Upload upload = staging.require(name, uploadId(request), caller);
         staging.remove(upload, staging.parts(upload, 0));
         return Response.empty(204);
     }
 
-    private ObjectName partName(ObjectName name, Request request) throws RequestFailure {
+    private ObjectName partName(ObjectName name, Request request, Caller caller) throws RequestFailure {
         int number = partNumber(request.target().parameter("partNumber").orElseThrow());
-        return Staging.partName(staging.require(name, uploadId(request)), number);
+        return Staging.partName(staging.require(name, uploadId(request), caller), number);
     }
 
     private List<NamedPart> namedParts(Request request) throws IOException {
         try (var _ = XmlRequest.admit(storage.admission(), request)) {
             var parts = new ArrayList<NamedPart>();
-            for (Map<String, String> item :
-                    XmlRequest.read(request, "Part", Staging.MAX_PARTS).items()) {
+            for (Map<String, String> item : XmlRequest.read(request, COMPLETION).items()) {
                 int number = partNumber(item.getOrDefault("PartNumber", "").strip());
                 String etag = Preconditions.unquote(item.getOrDefault("ETag", ""));
                 if (!etag.matches("[0-9a-f]{32}")) {
@@ -108,7 +142,7 @@ final class MultipartUploads {
                 if (!parts.isEmpty() && parts.getLast().number() >= number) {
                     throw ErrorCode.INVALID_PART_ORDER.because("List the parts in ascending order, each once.");
                 }
-                parts.add(new NamedPart(number, etag));
+                parts.add(new NamedPart(number, etag, item));
             }
             return parts;
         }
@@ -128,6 +162,20 @@ final class MultipartUploads {
             slices.add(Slice.whole(stored));
         }
         return slices;
+    }
+
+    private static void requireAnnouncedSize(Request request, List<Slice> parts) throws RequestFailure {
+        String size = Long.toString(parts.stream().mapToLong(Slice::length).sum());
+        if (!request.header(OBJECT_SIZE).orElse(size).equals(size)) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The parts have " + size + " bytes, which is not " + OBJECT_SIZE + ".");
+        }
+    }
+
+    private static Metadata metadataOf(Upload upload) {
+        var fields = new HashMap<>(upload.metadata().user());
+        fields.put(UPLOAD_ID, upload.id());
+        return new Metadata(upload.metadata().contentType(), fields);
     }
 
     /** S3's rule: the MD5 of the parts' MD5s, and their number. */

@@ -3,6 +3,7 @@ package dev.driftwood.gateway.s3;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpDates;
 import dev.driftwood.gateway.http.Request;
@@ -19,17 +20,23 @@ import java.util.Set;
 /** Between an object's metadata and HTTP headers. Stored metadata is keyed by the header's name in lower case. */
 final class ObjectHeaders {
     static final String VERSION = "X-Driftwood-Version";
-    static final String OVERRIDE_PARAMETERS = "response-cache-control response-content-disposition "
-            + "response-content-encoding response-content-language response-content-type response-expires";
+    static final String USER_PREFIX = "x-amz-meta-";
+
+    /** The gateway keeps notes of its own in metadata, under names that start with this. No header's name can. */
+    static final String NOTE_PREFIX = ":";
 
     private static final String OVERRIDE_PREFIX = "response-";
-    private static final String USER_PREFIX = "x-amz-meta-";
     private static final int MAX_METADATA_BYTES = 2 * 1024;
     private static final int MAX_STANDARD_VALUE_BYTES = 1024;
     private static final Set<String> STANDARD = Set.of(
             "cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires");
 
     private ObjectHeaders() {}
+
+    /** The query parameters with which a download can replace each standard header. */
+    static String[] overrideParameters() {
+        return STANDARD.stream().map(header -> OVERRIDE_PREFIX + header).toArray(String[]::new);
+    }
 
     static Metadata toMetadata(Request request) throws RequestFailure {
         var kept = new HashMap<String, String>();
@@ -61,7 +68,11 @@ final class ObjectHeaders {
     }
 
     static Response describe(Response response, ObjectVersion object, Target target) throws RequestFailure {
-        object.metadata().user().forEach(response::with);
+        object.metadata().user().forEach((name, value) -> {
+            if (!name.startsWith(NOTE_PREFIX)) {
+                response.with(name, value);
+            }
+        });
         response.with("Content-Type", object.metadata().contentType())
                 .with("ETag", Preconditions.quote(object.etag()))
                 .with("Last-Modified", HttpDates.format(object.modified()))
@@ -81,6 +92,14 @@ final class ObjectHeaders {
 
     static Response describe(Response response, WriteResult.Written written) {
         return response.with("ETag", Preconditions.quote(written.etag())).with(VERSION, written.version());
+    }
+
+    /** Repeats the checksums that an upload was found to match. Clients list those of parts when they complete it. */
+    static Response confirmChecksums(Response response, Request upload) {
+        for (BodyDigest checksum : BodyDigest.CHECKSUMS) {
+            upload.header(checksum.header()).ifPresent(value -> response.with(checksum.header(), value));
+        }
+        return response;
     }
 
     private static RequestFailure tooLarge(String what, int limit) {

@@ -2,70 +2,68 @@ package dev.driftwood.gateway.s3;
 
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
-import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Target.Parameter;
+import dev.driftwood.gateway.route.AcceptedInputs;
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The S3 operations that are supported. S3 tells them apart by query parameters and one header, so a request is taken
- * for an operation only if that operation knows every one of its parameters.
+ * The S3 operations that are supported, and all that each of them accepts. S3 tells operations apart by query parameters
+ * and one header, so a request is taken for an operation only if that operation knows every one of its parameters.
  */
 enum Operation {
-    LIST_BUCKETS("GET", Scope.SERVICE, "", ""),
+    LIST_BUCKETS("GET", Scope.SERVICE, Inputs.NONE),
 
-    CREATE_BUCKET("PUT", Scope.BUCKET, "", ""),
-    HEAD_BUCKET("HEAD", Scope.BUCKET, "", ""),
-    DELETE_BUCKET("DELETE", Scope.BUCKET, "", ""),
-    GET_BUCKET_LOCATION("GET", Scope.BUCKET, "location", ""),
-    GET_BUCKET_VERSIONING("GET", Scope.BUCKET, "versioning", ""),
-    LIST_OBJECTS("GET", Scope.BUCKET, "", "prefix delimiter max-keys encoding-type marker"),
+    CREATE_BUCKET("PUT", Scope.BUCKET, Inputs.NONE.withBody()),
+    HEAD_BUCKET("HEAD", Scope.BUCKET, Inputs.NONE),
+    DELETE_BUCKET("DELETE", Scope.BUCKET, Inputs.NONE),
+    GET_BUCKET_LOCATION("GET", Scope.BUCKET, Inputs.NONE, "location"),
+    GET_BUCKET_VERSIONING("GET", Scope.BUCKET, Inputs.NONE, "versioning"),
+    LIST_OBJECTS("GET", Scope.BUCKET, Inputs.LISTING.withParameters("marker")),
     LIST_OBJECTS_V2(
             "GET",
             Scope.BUCKET,
-            "list-type",
-            "prefix delimiter max-keys encoding-type continuation-token start-after fetch-owner"),
-    DELETE_OBJECTS("POST", Scope.BUCKET, "delete", ""),
+            Inputs.LISTING.withParameters("continuation-token", "start-after", "fetch-owner"),
+            "list-type"),
+    DELETE_OBJECTS("POST", Scope.BUCKET, Inputs.NONE.withBody(), "delete"),
 
-    GET_OBJECT("GET", Scope.OBJECT, "", ObjectHeaders.OVERRIDE_PARAMETERS),
-    HEAD_OBJECT("HEAD", Scope.OBJECT, "", ObjectHeaders.OVERRIDE_PARAMETERS),
-    GET_OBJECT_TAGGING("GET", Scope.OBJECT, "tagging", ""),
-    PUT_OBJECT("PUT", Scope.OBJECT, "", ""),
-    COPY_OBJECT("PUT", Scope.COPY, "", ""),
-    DELETE_OBJECT("DELETE", Scope.OBJECT, "", ""),
+    GET_OBJECT("GET", Scope.OBJECT, Inputs.READ),
+    HEAD_OBJECT("HEAD", Scope.OBJECT, Inputs.READ),
+    GET_OBJECT_TAGGING("GET", Scope.OBJECT, Inputs.NONE, "tagging"),
+    PUT_OBJECT(
+            "PUT",
+            Scope.OBJECT,
+            Inputs.WRITE.withHeaders(ObjectHeaders.USER_PREFIX).withBody()),
+    COPY_OBJECT(
+            "PUT",
+            Scope.COPY,
+            Inputs.COPY.withHeaders("if-match", "if-none-match", ObjectHeaders.USER_PREFIX, Writes.DIRECTIVE)),
+    DELETE_OBJECT("DELETE", Scope.OBJECT, Inputs.WRITE),
 
-    CREATE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploads", ""),
-    UPLOAD_PART("PUT", Scope.OBJECT, "uploadId partNumber", ""),
-    UPLOAD_PART_COPY("PUT", Scope.COPY, "uploadId partNumber", ""),
-    COMPLETE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploadId", ""),
-    ABORT_MULTIPART_UPLOAD("DELETE", Scope.OBJECT, "uploadId", ""),
-    LIST_PARTS("GET", Scope.OBJECT, "uploadId", "max-parts part-number-marker"),
-    LIST_MULTIPART_UPLOADS("GET", Scope.BUCKET, "uploads", "prefix max-uploads key-marker upload-id-marker");
-
-    /** What signers and SDKs add to any query. */
-    private static final Set<String> NEUTRAL_PARAMETERS =
-            Set.of("x-id", "awsaccesskeyid", "expires", "signature", "content-type", "content-md5");
-
-    /** Headers that start like these ask for something that would silently not be done. */
-    private static final List<String> UNSUPPORTED_HEADERS = List.of(
-            "content-range",
-            "x-amz-copy-source-server-side-encryption",
-            "x-amz-grant-",
-            "x-amz-if-match-",
-            "x-amz-object-lock-",
-            "x-amz-rename-",
-            "x-amz-server-side-encryption",
-            "x-amz-website-redirect-location",
-            "x-amz-write-offset-bytes");
-
-    /** Headers that are fine as long as they ask for what happens anyway. */
-    private static final Map<String, Set<String>> DEFAULT_ONLY_HEADERS = Map.of(
-            "x-amz-acl", Set.of("private", "bucket-owner-full-control"),
-            "x-amz-bucket-object-lock-enabled", Set.of("false"),
-            "x-amz-storage-class", Set.of("STANDARD"),
-            "x-amz-tagging", Set.of(""));
+    CREATE_MULTIPART_UPLOAD(
+            "POST",
+            Scope.OBJECT,
+            Inputs.NONE.withHeaders(ObjectHeaders.USER_PREFIX, MultipartChecksums.ALGORITHM, MultipartChecksums.TYPE),
+            "uploads"),
+    UPLOAD_PART("PUT", Scope.OBJECT, Inputs.NONE.withBody(), "uploadId", "partNumber"),
+    UPLOAD_PART_COPY("PUT", Scope.COPY, Inputs.COPY.withHeaders(CopySource.RANGE), "uploadId", "partNumber"),
+    COMPLETE_MULTIPART_UPLOAD(
+            "POST",
+            Scope.OBJECT,
+            Inputs.WRITE
+                    .withHeaders(MultipartChecksums.TYPE, MultipartUploads.OBJECT_SIZE)
+                    .withBody(),
+            "uploadId"),
+    ABORT_MULTIPART_UPLOAD("DELETE", Scope.OBJECT, Inputs.NONE, "uploadId"),
+    LIST_PARTS("GET", Scope.OBJECT, Inputs.NONE.withParameters("max-parts", "part-number-marker"), "uploadId"),
+    LIST_MULTIPART_UPLOADS(
+            "GET",
+            Scope.BUCKET,
+            Inputs.NONE.withParameters("prefix", "max-uploads", "key-marker", "upload-id-marker"),
+            "uploads");
 
     private enum Scope {
         SERVICE,
@@ -74,30 +72,72 @@ enum Operation {
         COPY
     }
 
-    private final String method;
-    private final Scope scope;
-    private final String requiredParameters;
-    private final String knownParameters;
+    /** What several operations accept alike. */
+    private static final class Inputs {
+        /** These headers are accepted only with the values that ask for what happens here anyway. */
+        static final Map<String, Set<String>> ALWAYS_SO = Map.ofEntries(
+                Map.entry("x-amz-acl", Set.of("private", "bucket-owner-full-control")),
+                Map.entry("x-amz-object-ownership", Set.of("BucketOwnerEnforced")),
+                Map.entry("x-amz-expected-bucket-owner", Set.of(XmlDocument.OWNER)),
+                Map.entry("x-amz-source-expected-bucket-owner", Set.of(XmlDocument.OWNER)),
+                Map.entry("x-amz-bucket-namespace", Set.of("global")),
+                Map.entry("x-amz-bucket-object-lock-enabled", Set.of("false")),
+                Map.entry("x-amz-bypass-governance-retention", Set.of("true", "false")),
+                Map.entry("x-amz-request-payer", Set.of("requester")),
+                Map.entry("x-amz-storage-class", Set.of("STANDARD")),
+                Map.entry("x-amz-optional-object-attributes", Set.of("RestoreStatus")),
+                Map.entry("x-amz-tagging", Set.of("")),
+                Map.entry("x-amz-tagging-directive", Set.of("COPY", "REPLACE")),
+                Map.entry("x-amz-object-annotation-directive", Set.of("COPY", "EXCLUDE")));
 
-    Operation(String method, Scope scope, String requiredParameters, String optionalParameters) {
-        this.method = method;
-        this.scope = scope;
-        this.requiredParameters = requiredParameters;
-        this.knownParameters = requiredParameters + " " + optionalParameters;
+        /** Some SDKs repeat the operation's name in {@code x-id}. */
+        static final AcceptedInputs NONE = AcceptedInputs.NONE
+                .withParameters("x-id")
+                .withHeaders(ALWAYS_SO.keySet().toArray(String[]::new));
+
+        static final AcceptedInputs LISTING = NONE.withParameters("prefix", "delimiter", "max-keys", "encoding-type");
+
+        static final AcceptedInputs READ = NONE.withParameters(ObjectHeaders.overrideParameters())
+                .withHeaders("if-match", "if-none-match", "if-modified-since", "if-unmodified-since")
+                .withHeaders("range", "if-range", "x-amz-checksum-mode");
+
+        static final AcceptedInputs WRITE = NONE.withHeaders("if-match", "if-none-match");
+
+        static final AcceptedInputs COPY = NONE.withHeaders(
+                CopySource.HEADER,
+                CopySource.HEADER + "-if-match",
+                CopySource.HEADER + "-if-none-match",
+                CopySource.HEADER + "-if-modified-since",
+                CopySource.HEADER + "-if-unmodified-since");
     }
 
-    static Operation of(Request request, Resource resource) throws RequestFailure {
-        refuseUnsupportedHeaders(request);
+    private final String method;
+    private final Scope scope;
+
+    @SuppressWarnings("ImmutableEnumChecker") // It cannot be modified.
+    private final List<String> requiredParameters;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Nor can this.
+    private final AcceptedInputs inputs;
+
+    Operation(String method, Scope scope, AcceptedInputs inputs, String... requiredParameters) {
+        this.method = method;
+        this.scope = scope;
+        this.requiredParameters = List.of(requiredParameters);
+        this.inputs = inputs.withParameters(requiredParameters);
+    }
+
+    /** The operation that a request asks for, if all of the request can be honoured. */
+    static Operation of(Request request, Resource resource) throws IOException {
         Scope scope = scopeOf(request, resource);
-        List<String> parameters = request.target().parameters().stream()
-                .map(Parameter::name)
-                .filter(name -> !isNeutral(name.toLowerCase(Locale.ROOT)))
-                .toList();
+        List<String> parameters =
+                request.target().parameters().stream().map(Parameter::name).toList();
         for (Operation operation : values()) {
             if (operation.scope == scope
                     && operation.method.equals(request.method())
-                    && parameters.containsAll(words(operation.requiredParameters))
-                    && (parameters.isEmpty() || words(operation.knownParameters).containsAll(parameters))) {
+                    && parameters.containsAll(operation.requiredParameters)
+                    && parameters.stream().allMatch(operation.inputs::acceptsParameter)) {
+                operation.check(request);
                 return operation;
             }
         }
@@ -110,30 +150,21 @@ enum Operation {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    private void check(Request request) throws IOException {
+        for (Map.Entry<String, String> header : request.headers()) {
+            Set<String> honoured = Inputs.ALWAYS_SO.get(header.getKey().toLowerCase(Locale.ROOT));
+            if (honoured != null && !honoured.contains(header.getValue())) {
+                throw ErrorCode.NOT_IMPLEMENTED.because(
+                        "Driftwood supports " + header.getKey() + " only with one of the values " + honoured + ".");
+            }
+        }
+        inputs.check(request, ErrorCode.NOT_IMPLEMENTED);
+    }
+
     private static Scope scopeOf(Request request, Resource resource) {
         if (resource.key().isEmpty()) {
             return resource.bucket().isEmpty() ? Scope.SERVICE : Scope.BUCKET;
         }
         return request.headers().contains(CopySource.HEADER) ? Scope.COPY : Scope.OBJECT;
-    }
-
-    private static boolean isNeutral(String parameter) {
-        return parameter.startsWith("x-amz-") || NEUTRAL_PARAMETERS.contains(parameter);
-    }
-
-    private static List<String> words(String text) {
-        return text.isBlank() ? List.of() : List.of(text.strip().split(" "));
-    }
-
-    private static void refuseUnsupportedHeaders(Request request) throws RequestFailure {
-        for (Map.Entry<String, String> header : request.headers()) {
-            String name = header.getKey().toLowerCase(Locale.ROOT);
-            Set<String> defaults = DEFAULT_ONLY_HEADERS.get(name);
-            if (defaults == null
-                    ? UNSUPPORTED_HEADERS.stream().anyMatch(name::startsWith)
-                    : !defaults.contains(header.getValue())) {
-                throw ErrorCode.NOT_IMPLEMENTED.because("Driftwood does not support what " + name + " asks for.");
-            }
-        }
     }
 }

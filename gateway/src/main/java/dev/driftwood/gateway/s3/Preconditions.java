@@ -1,10 +1,12 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.HttpDates;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import java.time.Instant;
 import java.util.Arrays;
@@ -44,13 +46,26 @@ final class Preconditions {
     }
 
     /** The condition that the store checks in the same step as the write. */
-    static Condition forWrite(Request request) throws RequestFailure {
+    static Condition forWrite(Request request, ObjectName name, Caller caller) throws RequestFailure {
+        return permitted(conditionIn(request), name, caller);
+    }
+
+    /**
+     * An ETag is a hash of the content, so whoever may name one in a condition can test guesses at that content. Such a
+     * condition needs the right to read. Asking only whether the object exists does not.
+     */
+    static Condition permitted(Condition condition, ObjectName name, Caller caller) throws RequestFailure {
+        if (condition instanceof Condition.EtagIs || condition instanceof Condition.EtagIsNot) {
+            caller.requireRead(name.toString());
+        }
+        return condition;
+    }
+
+    private static Condition conditionIn(Request request) throws RequestFailure {
         Optional<String> match = request.header("If-Match");
         Optional<String> noneMatch = request.header("If-None-Match");
         String etag = match.or(() -> noneMatch).orElse("");
-        if ((match.isPresent() && noneMatch.isPresent())
-                || etag.contains(",")
-                || request.headers().contains("If-Unmodified-Since")) {
+        if ((match.isPresent() && noneMatch.isPresent()) || etag.contains(",")) {
             throw ErrorCode.NOT_IMPLEMENTED.because(
                     "A write takes one condition: If-Match or If-None-Match, with one ETag or *.");
         }

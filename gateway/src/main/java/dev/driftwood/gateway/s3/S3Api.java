@@ -39,7 +39,7 @@ public final class S3Api implements Api {
     }
 
     @Override
-    public Route route(Request request, Caller caller) throws RequestFailure {
+    public Route route(Request request, Caller caller) throws IOException {
         Resource resource = Resource.of(request.target().path());
         Operation operation = Operation.of(request, resource);
         authorize(operation, resource, request, caller);
@@ -75,12 +75,11 @@ public final class S3Api implements Api {
 
     private Response perform(Operation operation, Resource resource, Request request, Caller caller)
             throws IOException {
-        boolean reads = request.method().equals("GET") || request.method().equals("HEAD");
-        admission.awaitTurn(reads ? Flow.OBJECT_READS : Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
+        admission.awaitTurn(request.isRead() ? Flow.OBJECT_READS : Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
         String bucket = resource.bucket();
         return switch (operation) {
             case LIST_BUCKETS -> buckets.list(caller);
-            case CREATE_BUCKET -> buckets.create(bucket, caller);
+            case CREATE_BUCKET -> buckets.create(bucket, request, caller);
             case HEAD_BUCKET -> buckets.head(bucket);
             case DELETE_BUCKET -> buckets.delete(bucket);
             case GET_BUCKET_LOCATION -> buckets.unsetProperty(bucket, "LocationConstraint");
@@ -90,16 +89,16 @@ public final class S3Api implements Api {
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
             case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request);
             case GET_OBJECT_TAGGING -> downloads.tags(resource.object());
-            case PUT_OBJECT -> writes.put(resource.object(), request);
-            case COPY_OBJECT -> writes.copy(resource.object(), request);
-            case DELETE_OBJECT -> deletes.one(resource.object(), request);
-            case CREATE_MULTIPART_UPLOAD -> multipart.create(resource.object(), request);
-            case UPLOAD_PART -> multipart.putPart(resource.object(), request);
-            case UPLOAD_PART_COPY -> multipart.copyPart(resource.object(), request);
-            case COMPLETE_MULTIPART_UPLOAD -> multipart.complete(resource.object(), request);
-            case ABORT_MULTIPART_UPLOAD -> multipart.abort(resource.object(), request);
-            case LIST_PARTS -> uploadListings.parts(resource.object(), request.target());
-            case LIST_MULTIPART_UPLOADS -> uploadListings.uploads(bucket, request.target());
+            case PUT_OBJECT -> writes.put(resource.object(), request, caller);
+            case COPY_OBJECT -> writes.copy(resource.object(), request, caller);
+            case DELETE_OBJECT -> deletes.one(resource.object(), request, caller);
+            case CREATE_MULTIPART_UPLOAD -> multipart.create(resource.object(), request, caller);
+            case UPLOAD_PART -> multipart.putPart(resource.object(), request, caller);
+            case UPLOAD_PART_COPY -> multipart.copyPart(resource.object(), request, caller);
+            case COMPLETE_MULTIPART_UPLOAD -> multipart.complete(resource.object(), request, caller);
+            case ABORT_MULTIPART_UPLOAD -> multipart.abort(resource.object(), request, caller);
+            case LIST_PARTS -> uploadListings.parts(resource.object(), request.target(), caller);
+            case LIST_MULTIPART_UPLOADS -> uploadListings.uploads(bucket, request.target(), caller);
         };
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * write, any node can take the next one, and no gateway remembers anything.
  *
  * <pre>
- * uploads/1/ID          empty; its metadata is the target's, and names the target under ":target"
+ * uploads/1/ID          empty; its metadata is the target's, with the notes ":target" and ":creator"
  * uploads/1/ID/00001    a part
  * </pre>
  *
@@ -44,7 +45,8 @@ final class Staging {
     private static final Logger log = LoggerFactory.getLogger(Staging.class);
     private static final Duration SWEEP_INTERVAL = Duration.ofHours(6);
     private static final String PREFIX = "uploads/1/";
-    private static final String TARGET = ":target";
+    private static final String TARGET = ObjectHeaders.NOTE_PREFIX + "target";
+    private static final String CREATOR = ObjectHeaders.NOTE_PREFIX + "creator";
 
     private final ObjectStore store;
     private final InstantSource clock;
@@ -55,11 +57,12 @@ final class Staging {
         this.clock = clock;
     }
 
-    String create(ObjectName target, Metadata metadata) throws RequestFailure {
+    String create(ObjectName target, Metadata metadata, Caller creator) throws RequestFailure {
         sweepIfDue();
         String id = idPrefixAt(clock.instant()) + UUID.randomUUID().toString().replace("-", "");
         var fields = new HashMap<>(metadata.user());
         fields.put(TARGET, target.toString());
+        fields.put(CREATOR, creator.accessKey());
         var name = ObjectName.system(PREFIX + id);
         var put = new Mutation.Put(
                 name, ByteString.EMPTY, new Metadata(metadata.contentType(), fields), Condition.ALWAYS);
@@ -67,16 +70,16 @@ final class Staging {
         return id;
     }
 
-    Optional<Upload> find(ObjectName target, String id) {
+    Optional<Upload> find(ObjectName target, String id, Caller caller) {
         return id.matches("[0-9a-f]{48}")
                 ? store.open(ObjectName.system(PREFIX + id), Api.deadline())
                         .map(Staging::toUpload)
-                        .filter(upload -> upload.target().equals(target))
+                        .filter(upload -> upload.target().equals(target) && upload.isVisibleTo(caller))
                 : Optional.empty();
     }
 
-    Upload require(ObjectName target, String id) throws RequestFailure {
-        return find(target, id).orElseThrow(Staging::noSuchUpload);
+    Upload require(ObjectName target, String id, Caller caller) throws RequestFailure {
+        return find(target, id, caller).orElseThrow(Staging::noSuchUpload);
     }
 
     static RequestFailure noSuchUpload() {
@@ -150,10 +153,12 @@ final class Staging {
     private static Upload toUpload(ObjectVersion manifest) {
         var fields = new HashMap<>(manifest.metadata().user());
         ObjectName target = ObjectName.parse(Objects.requireNonNull(fields.remove(TARGET)));
+        String creator = Objects.requireNonNull(fields.remove(CREATOR));
         return new Upload(
                 manifest.name().key().substring(PREFIX.length()),
                 target,
                 new Metadata(manifest.metadata().contentType(), fields),
+                creator,
                 manifest.modified());
     }
 }

@@ -16,8 +16,10 @@ import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** The store as S3 operations use it: memory is admitted first, and whatever is not success becomes S3's error. */
 record Storage(ObjectStore store, RequestAdmission admission) {
@@ -55,14 +57,13 @@ record Storage(ObjectStore store, RequestAdmission admission) {
         }
     }
 
-    /** Streams stored bytes into a new version, whose ETag is their MD5 unless one is given. */
-    WriteResult.Written join(
-            ObjectName name, List<Slice> slices, Metadata metadata, Condition condition, Optional<String> etag)
+    /** Streams stored bytes into a new version, through a check that may throw to prevent the write. */
+    WriteResult.Written join(PutRequest put, List<Slice> slices, UnaryOperator<ReadableByteChannel> check)
             throws IOException {
         requireAtMostOneObject(slices.stream().mapToLong(Slice::length).sum());
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
                 var body = new SliceChannel(store, slices, Api.deadline())) {
-            return written(name, store.put(new PutRequest(name, metadata, condition, etag), body, Api.PATIENCE));
+            return written(put.name(), store.put(put, check.apply(body), Api.PATIENCE));
         }
     }
 

@@ -1,8 +1,18 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Instant;
 
-/** A multipart upload that has been created and has not ended: the object that it will write, and with what metadata. */
-record Upload(String id, ObjectName target, Metadata metadata, Instant created) {}
+/**
+ * A multipart upload that has been created and has not ended: the object that it will write, and with what metadata.
+ *
+ * @param creator an access key
+ */
+record Upload(String id, ObjectName target, Metadata metadata, String creator, Instant created) {
+    /** The ETags of its parts are hashes of their content, which a key that may only write must not learn of others. */
+    boolean isVisibleTo(Caller caller) {
+        return creator.equals(caller.accessKey()) || caller.grants().mayRead(target.toString());
+    }
+}

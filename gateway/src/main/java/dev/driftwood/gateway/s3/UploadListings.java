@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.http.Target;
@@ -19,10 +21,10 @@ final class UploadListings {
         this.staging = staging;
     }
 
-    Response parts(ObjectName name, Target query) throws RequestFailure {
+    Response parts(ObjectName name, Target query, Caller caller) throws RequestFailure {
         int limit = Listings.count(query, "max-parts", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         int marker = Listings.count(query, "part-number-marker", 0, Staging.MAX_PARTS);
-        Upload upload = staging.require(name, query.parameter("uploadId").orElseThrow());
+        Upload upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
         List<ObjectVersion> found =
                 staging.parts(upload, marker).limit(limit + 1L).toList();
         List<ObjectVersion> page = found.stream().limit(limit).toList();
@@ -43,13 +45,17 @@ final class UploadListings {
     }
 
     /** Oldest first, where S3 sorts by key. So the upload's id alone marks where a page ends. */
-    Response uploads(String bucket, Target query) throws RequestFailure {
+    Response uploads(String bucket, Target query, Caller caller) throws RequestFailure {
         int limit = Listings.count(query, "max-uploads", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         String prefix = query.parameter("prefix").orElse("");
+        String afterId = query.parameter("upload-id-marker").orElse("");
+        if (afterId.isEmpty() && !query.parameter("key-marker").orElse("").isEmpty()) {
+            throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
+        }
         storage.requireBucket(bucket, Api.deadline());
-        List<Upload> found = staging.uploads(query.parameter("upload-id-marker").orElse(""))
+        List<Upload> found = staging.uploads(afterId)
                 .filter(upload -> upload.target().bucket().equals(bucket))
-                .filter(upload -> upload.target().key().startsWith(prefix))
+                .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
                 .limit(limit + 1L)
                 .toList();
         List<Upload> page = found.stream().limit(limit).toList();

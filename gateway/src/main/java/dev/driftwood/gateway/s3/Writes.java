@@ -1,39 +1,49 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Makes a new version of an object, from a request's body or from another object. */
 final class Writes {
+    static final String DIRECTIVE = "x-amz-metadata-directive";
+
     private final Storage storage;
 
     Writes(Storage storage) {
         this.storage = storage;
     }
 
-    Response put(ObjectName name, Request request) throws IOException {
-        WriteResult.Written written =
-                storage.upload(name, request, ObjectHeaders.toMetadata(request), Preconditions.forWrite(request));
-        return ObjectHeaders.describe(Response.empty(200), written);
+    Response put(ObjectName name, Request request, Caller caller) throws IOException {
+        WriteResult.Written written = storage.upload(
+                name, request, ObjectHeaders.toMetadata(request), Preconditions.forWrite(request, name, caller));
+        return ObjectHeaders.confirmChecksums(ObjectHeaders.describe(Response.empty(200), written), request);
     }
 
-    Response copy(ObjectName name, Request request) throws IOException {
-        Condition condition = Preconditions.forWrite(request);
+    Response copy(ObjectName name, Request request, Caller caller) throws IOException {
+        Condition condition = Preconditions.forWrite(request, name, caller);
+        // HTTP libraries add a content type unasked, so that alone is no sign that new metadata was meant.
+        if (!request.headers().contains(DIRECTIVE)
+                && !ObjectHeaders.toMetadata(request).user().isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
+        }
         Slice source = CopySource.open(storage, request);
-        Metadata metadata = switch (request.header("x-amz-metadata-directive").orElse("COPY")) {
+        Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
             case "COPY" -> source.object().metadata();
             case "REPLACE" -> ObjectHeaders.toMetadata(request);
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
-        WriteResult.Written written = storage.join(name, List.of(source), metadata, condition, Optional.empty());
+        WriteResult.Written written =
+                storage.join(new PutRequest(name, metadata, condition), List.of(source), UnaryOperator.identity());
         return ObjectHeaders.describe(CopySource.result("CopyObjectResult", written), written);
     }
 }

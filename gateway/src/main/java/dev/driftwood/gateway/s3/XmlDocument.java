@@ -18,6 +18,9 @@ import java.util.Locale;
 final class XmlDocument {
     static final String CONTENT_TYPE = "application/xml";
 
+    /** The id and the name of the one owner of every bucket and object. */
+    static final String OWNER = "driftwood";
+
     private static final DateTimeFormatter TIME = DateTimeFormatter.ofPattern(
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -59,6 +62,10 @@ final class XmlDocument {
                 .chars()
                 .forEach(this::escape);
         return end();
+    }
+
+    XmlDocument addOwner() {
+        return begin("Owner").add("ID", OWNER).add("DisplayName", OWNER).end();
     }
 
     /** Adds what every listing says about an entry. */

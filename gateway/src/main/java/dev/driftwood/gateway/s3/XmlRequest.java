@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -23,13 +24,23 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
     /** The text, what it is parsed into, and the answer. */
     private static final int MEMORY_PER_BYTE = 8;
 
+    /** All the elements that a document may have. If it may have items, it needs at least one. */
+    record Schema(String root, Set<String> fields, String item, Set<String> itemFields, int maxItems) {
+        Schema(String root, Set<String> fields) {
+            this(root, fields, "", Set.of(), 0);
+        }
+    }
+
     /** Hold the lease for as long as the parsed request. */
     static Budget.Lease admit(RequestAdmission admission, Request request) throws RequestFailure {
         return admission.admitBody(request, MAX_BYTES, MEMORY_PER_BYTE);
     }
 
-    static XmlRequest read(Request request, String item, int maxItems) throws IOException {
-        byte[] body = request.readBody(MAX_BYTES);
+    static XmlRequest read(Request request, Schema schema) throws IOException {
+        return parse(request.readBody(MAX_BYTES), schema);
+    }
+
+    static XmlRequest parse(byte[] body, Schema schema) throws RequestFailure {
         var factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
@@ -37,18 +48,24 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         try {
             XMLStreamReader xml = factory.createXMLStreamReader(new ByteArrayInputStream(body));
             xml.nextTag();
-            while (xml.nextTag() == XMLStreamConstants.START_ELEMENT && parsed.items.size() <= maxItems) {
-                if (xml.getLocalName().equals(item)) {
-                    parsed.items.add(readFields(xml));
+            if (!xml.getLocalName().equals(schema.root())) {
+                throw malformed("its root must be " + schema.root());
+            }
+            while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
+                if (xml.getLocalName().equals(schema.item())) {
+                    parsed.addItem(xml, schema);
                 } else {
-                    parsed.fields.put(xml.getLocalName(), xml.getElementText());
+                    readField(xml, schema.fields(), parsed.fields);
                 }
             }
+            while (xml.hasNext()) {
+                xml.next();
+            }
         } catch (XMLStreamException e) {
-            throw malformed(String.valueOf(e.getMessage()));
+            throw malformed("expected a " + schema.root() + ". " + e.getMessage());
         }
-        if (parsed.items.isEmpty() || parsed.items.size() > maxItems) {
-            throw malformed("it needs 1 to " + maxItems + " " + item + " elements");
+        if (parsed.items.isEmpty() && schema.maxItems() > 0) {
+            throw malformed("it needs at least one " + schema.item());
         }
         return parsed;
     }
@@ -57,11 +74,25 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         return ErrorCode.MALFORMED_XML.because("The XML body is not valid: " + how);
     }
 
-    private static Map<String, String> readFields(XMLStreamReader xml) throws XMLStreamException {
-        var fields = new HashMap<String, String>();
-        while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
-            fields.put(xml.getLocalName(), xml.getElementText());
+    private void addItem(XMLStreamReader xml, Schema schema) throws XMLStreamException, RequestFailure {
+        if (items.size() == schema.maxItems()) {
+            throw malformed("it may have at most " + schema.maxItems() + " " + schema.item() + " elements");
         }
-        return fields;
+        var item = new HashMap<String, String>();
+        while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
+            readField(xml, schema.itemFields(), item);
+        }
+        items.add(item);
+    }
+
+    private static void readField(XMLStreamReader xml, Set<String> known, Map<String, String> into)
+            throws XMLStreamException, RequestFailure {
+        String name = xml.getLocalName();
+        if (!known.contains(name)) {
+            throw ErrorCode.NOT_IMPLEMENTED.because("Driftwood does not support the element " + name + " here.");
+        }
+        if (into.put(name, xml.getElementText()) != null) {
+            throw malformed(name + " is given twice");
+        }
     }
 }

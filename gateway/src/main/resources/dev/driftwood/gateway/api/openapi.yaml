@@ -114,7 +114,7 @@ paths:
       operationId: sign_url
       summary: Sign a URL for the `output` operation, with the caller's key. Nothing runs yet
       parameters:
-        - {name: expires_in, in: query, description: Seconds, schema: {type: integer, maximum: 31536000, default: 3600}}
+        - {name: expires_in, in: query, description: "Seconds, at most the setting auth.max_url_life", schema: {type: integer, default: 3600}}
       requestBody:
         description: The function's arguments
         content:

@@ -145,6 +145,27 @@ class AuthenticatorTest {
     }
 
     @Test
+    void aPresignedUrlThatWouldLiveLongerThanTheClusterAllowsIsRefusedEvenNearItsEnd() throws IOException {
+        Sent url = Sent.signed(
+                CREDENTIALS,
+                request -> request.putProperty(AUTH_LOCATION, AuthLocation.QUERY_STRING)
+                        .putProperty(PAYLOAD_SIGNING_ENABLED, false)
+                        .putProperty(EXPIRATION_DURATION, Duration.ofSeconds(7201)));
+
+        assertRefused(url, ErrorCode.ACCESS_DENIED);
+        assertRefusedAt(NOW.plusSeconds(7100), url, ErrorCode.ACCESS_DENIED);
+    }
+
+    @Test
+    void aChecksumThatFollowsTheBodyUnannouncedIsRefusedRatherThanPassedOver() {
+        Sent chunked = Sent.plain("Authorization", "Bearer the-token")
+                .withHeader("x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+                .withBody("1\r\nx\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n".getBytes(ISO_8859_1));
+
+        assertRefused(chunked, ErrorCode.INCOMPLETE_BODY);
+    }
+
+    @Test
     void aMangledAuthorizationHeaderIsRefusedAndBreaksNothing() throws IOException {
         Sent honest = Style.SIGNED_WHOLE.sign();
         String header = honest.headers.get("Authorization");
@@ -159,9 +180,10 @@ class AuthenticatorTest {
     @EnumSource
     void eachDigestHeaderIsChecked(BodyDigest digest) throws IOException {
         String value = switch (digest) {
-            case MD5 -> "JfnnlDI7RTiF9RgfG2JNCw==";
+            case MD5, CHECKSUM_MD5 -> "JfnnlDI7RTiF9RgfG2JNCw==";
             case SHA1 -> "98O8HYCOBHMq32eZZczDTKeuNEE=";
             case SHA256 -> "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU=";
+            case SHA512 -> "2eZ2LdHI6vbWGzxhkvxAjU1tXxF20MKRabwk5xw/J0rSf81YEbMT1oH35V7ALXPUmclUVba1u1A6z1dPuo/+hQ==";
             case CRC_32 -> "y/Q5Jg==";
             case CRC_32C -> "4waSgw==";
             case CRC_64_NVME -> "rosUhgp5mIg=";
@@ -244,7 +266,8 @@ class AuthenticatorTest {
         byte[] receive(Instant now) throws IOException {
             var request = new Request(
                     method, Target.parse(uri), headers, body.length, new ByteArrayInputStream(body), System::nanoTime);
-            return new Authenticator(CREDENTIALS, _ -> Optional.empty(), () -> now)
+            return new Authenticator(
+                            CREDENTIALS, _ -> Optional.empty(), new UrlLifetime(Duration.ofHours(2)), () -> now)
                     .authenticate(request)
                     .request()
                     .body()

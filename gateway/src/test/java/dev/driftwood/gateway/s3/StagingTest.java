@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Condition;
@@ -42,12 +43,12 @@ class StagingTest {
 
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> objects.keySet().stream().noneMatch(key -> key.contains(abandoned.id())));
-        assertThat(staging.find(TARGET, slow.id())).isPresent();
+        assertThat(staging.find(TARGET, slow.id(), Caller.NOBODY)).isPresent();
         assertThat(staging.parts(slow, 0)).hasSize(2);
     }
 
     private Upload begin(int parts) throws RequestFailure {
-        Upload upload = staging.require(TARGET, staging.create(TARGET, Metadata.NONE));
+        Upload upload = staging.require(TARGET, staging.create(TARGET, Metadata.NONE, Caller.NOBODY), Caller.NOBODY);
         for (int number = 1; number <= parts; number++) {
             write(new Mutation.Put(
                     Staging.partName(upload, number), ByteString.EMPTY, Metadata.NONE, Condition.ALWAYS));

@@ -43,6 +43,10 @@ class KeysAndGrantsTest {
             {"name": "alice", "read": ["photos", "work/alice/"], "write": ["work/alice/"], "invoke": ["append", "sample"]}
             """;
 
+    private static final String WRITER = """
+            {"read": ["photos"], "write": ["work/inbox/"]}
+            """;
+
     private static LocalCluster cluster;
     private static DriftwoodClient owner;
     private static DriftwoodClient alice;
@@ -114,6 +118,54 @@ class KeysAndGrantsTest {
                 .contains("<Key>a</Key><Code>AccessDenied", "<Deleted><Key>alice/c");
         assertThat(owner.get("work/a").status()).isEqualTo(200);
         assertThat(alice.send("GET", "/").text()).contains("photos", "work").doesNotContain("private");
+    }
+
+    @Test
+    void aKeyThatMayOnlyWriteCannotTestGuessesAtAnObjectsContent() {
+        DriftwoodClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
+        String etag = owner.put("work/inbox/pin", "1234").header("ETag").orElseThrow();
+        String upload = "/work/inbox/pin?uploadId=" + beginUpload(writer, "/work/inbox/pin");
+        var parts = completion(writer.send("PUT", upload + "&partNumber=1"));
+
+        for (String guess : List.of(etag, "\"" + "0".repeat(32) + "\"")) {
+            for (String condition : List.of("If-Match", "If-None-Match")) {
+                assertThat(List.of(
+                                writer.put("work/inbox/pin", "x", condition, guess),
+                                writer.put("work/inbox/pin", "", condition, guess, "x-amz-copy-source", "photos/a"),
+                                writer.send("POST", upload, parts, condition, guess),
+                                writer.delete("work/inbox/pin", condition, guess)))
+                        .extracting(Response::status)
+                        .containsOnly(403);
+            }
+            String batch = "<Delete><Object><Key>inbox/pin</Key><ETag>" + guess + "</ETag></Object></Delete>";
+            assertThat(writer.send("POST", "/work?delete", BodyPublishers.ofString(batch))
+                            .text())
+                    .contains("AccessDenied");
+        }
+        assertThat(writer.put("work/inbox/pin", "x", "If-None-Match", "*").status())
+                .isEqualTo(412);
+        assertThat(owner.get("work/inbox/pin").text()).isEqualTo("1234");
+    }
+
+    @Test
+    void aKeyThatMayOnlyWriteLearnsNothingOfAnothersMultipartUpload() {
+        DriftwoodClient writer = holderOf(createKey(WRITER), cluster.nodes().getFirst());
+        DriftwoodClient other = holderOf(createKey(WRITER), cluster.nodes().getLast());
+        String id = beginUpload(other, "/work/inbox/parts");
+        String upload = "/work/inbox/parts?uploadId=" + id;
+        var parts = completion(other.send("PUT", upload + "&partNumber=1", BodyPublishers.ofString("1234")));
+
+        assertThat(writer.send("GET", "/work?uploads&prefix=inbox/").orThrow().text())
+                .doesNotContain(id);
+        assertThat(writer.send("GET", upload).status()).isEqualTo(404);
+        assertThat(List.of(other.send("GET", upload), owner.send("GET", upload)))
+                .allMatch(Response::ok);
+
+        other.send("POST", upload, parts).orThrow();
+        assertThat(other.send("POST", upload, parts).status()).isEqualTo(200);
+        assertThat(writer.send("POST", "/work/inbox/parts?uploadId=" + "0".repeat(48), parts)
+                        .status())
+                .isEqualTo(404);
     }
 
     @Test
@@ -193,7 +245,13 @@ class KeysAndGrantsTest {
 
     @Test
     void badKeysAreNotMadeAndGuessedTokensAreRefused() {
-        for (String body : List.of("null", "{\"reed\": []}", "{\"read\": [\"_system\"]}", "{\"read\": [null]}")) {
+        for (String body : List.of(
+                "null",
+                "{\"reed\": []}",
+                "{\"read\": [\"_system\"]}",
+                "{\"read\": [null]}",
+                "{\"invoke\": [\"thumb*\"]}",
+                "{\"read\": [], \"read\": [\"*\"]}")) {
             api.check("create_key", 400, owner.send("POST", "/v1/keys", BodyPublishers.ofString(body)));
         }
         String guess = alice.token().split("\\.")[0] + "." + "0".repeat(40);
@@ -237,10 +295,33 @@ class KeysAndGrantsTest {
     }
 
     @Test
+    void noSignedUrlLivesLongerThanTheClusterAllows() throws Exception {
+        Duration tooLong = Duration.ofDays(7).plusHours(1);
+        String target = "/v1/functions/append/urls?expires_in=" + tooLong.toSeconds();
+
+        api.check("sign_url", 400, alice.send("POST", target, BodyPublishers.ofString(appendTo("work/alice/long"))));
+        api.check(
+                "output",
+                403,
+                fetch(
+                        cluster.nodes().getFirst(),
+                        signByHand("work/long", Instant.now().plus(tooLong))));
+    }
+
+    @Test
     void aUrlCanBeSignedWithoutAskingTheCluster() throws Exception {
         String url = signByHand("work/by-hand", Instant.now().plusSeconds(600));
 
         assertThat(fetch(cluster.nodes().getLast(), url).text()).isEqualTo("x\n");
+    }
+
+    private static String beginUpload(DriftwoodClient client, String path) {
+        return client.send("POST", path + "?uploads").orThrow().text().split("</?UploadId>")[1];
+    }
+
+    private static HttpRequest.BodyPublisher completion(Response onlyPart) {
+        return BodyPublishers.ofString("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"
+                + onlyPart.header("ETag").orElseThrow() + "</ETag></Part></CompleteMultipartUpload>");
     }
 
     private static JsonNode createKey(String permissions) {

@@ -244,6 +244,10 @@ class ObjectApiTest {
         "GET, /box?list-type=2&continuation-token=!, 400, InvalidArgument",
         "POST, /box?delete, 400, MalformedXML",
         "PUT, /box/a?uploadId=x&partNumber=1, 404, NoSuchUpload",
+        "GET, /box?list-type=2&prefix=a&prefix=b, 400, InvalidArgument",
+        "GET, /box?list-type=2&fetch-owner=maybe, 400, InvalidArgument",
+        "GET, /box/a?x-amz-meta-a=a%0d%0ab, 400, InvalidArgument",
+        "GET, /box?uploads&key-marker=a, 501, NotImplemented",
         "GET, /box?versions, 501, NotImplemented",
         "GET, /box/a?versionId=1, 501, NotImplemented",
         "DELETE, /box?policy, 501, NotImplemented"
@@ -275,6 +279,75 @@ class ObjectApiTest {
         }
         assertError(holder.put("box/precious", "", "x-amz-copy-source", "/_system/x"), 400, "InvalidBucketName");
         assertThat(holder.get("box/precious").text()).isEqualTo("original");
+    }
+
+    @Test
+    void aBodyThatIsNotTheOperationsOwnIsRefused() {
+        holder.createBucket("emptied").orThrow();
+        String tagged = "<CreateBucketConfiguration><Tags/></CreateBucketConfiguration>";
+
+        for (byte[] body : List.of(random(9), random(100_000), "<svg/>".getBytes(UTF_8))) {
+            assertError(holder.put("cat.jpg", body), 400, "MalformedXML");
+            for (var sent : List.of(
+                    BodyPublishers.ofByteArray(body),
+                    BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))) {
+                assertThat(holder.send("PUT", "/cat.jpg/", sent).status()).isIn(400, 413);
+                assertError(holder.send("DELETE", "/emptied", sent), 400, "InvalidRequest");
+                assertError(holder.send("PUT", "/box/c", sent, "x-amz-copy-source", "box/a"), 400, "InvalidRequest");
+            }
+        }
+        assertError(holder.put("cat.jpg", tagged), 501, "NotImplemented");
+        assertThat(holder.send("GET", "/").text()).contains("emptied").doesNotContain("cat.jpg");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "501, PUT, /box/a, x-amz-metadata-directive, REPLACE",
+        "501, PUT, /box/a, If-Modified-Since, 'Mon, 04 Jan 2027 10:00:00 GMT'",
+        "501, PUT, /box/a, Range, bytes=0-1",
+        "501, POST, /box/a?uploads, If-None-Match, *",
+        "501, DELETE, /box, If-Match, *",
+        "501, PUT, /box, x-amz-meta-by, me",
+        "400, PUT, /box/a, x-amz-trailer, x-amz-checksum-crc32",
+        "400, PUT, /box/a, x-amz-sdk-checksum-algorithm, SHA1",
+        "400, PUT, /box/a, Content-Encoding, aws-chunked",
+        "400, PUT, /box/a?x-amz-copy-source=box/b, x-amz-meta-by, me",
+        "400, GET, /v1/functions?verbose, Accept, */*",
+        "400, POST, /v1/functions/f/invocations?max_side=3, Accept, */*",
+        "400, POST, /v1/functions/f/urls?expires_in=1&expires_in=2, Accept, */*",
+        "400, POST, /v1/functions/f/urls, Idempotency-Key, once",
+        "400, POST, /v1/nodes/nobody/drain, If-Match, *"
+    })
+    void whatAnOperationWouldNotActOnIsRefused(int status, String method, String target, String header, String value) {
+        assertThat(holder.send(method, target, header, value).status()).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "400, <Keep><Object><Key>batched</Key></Object></Keep>",
+        "400, <Delete><Object><Key>other</Key><Key>batched</Key></Object></Delete>",
+        "400, <Delete><Quiet>perhaps</Quiet><Object><Key>batched</Key></Object></Delete>",
+        "400, <Delete><Object><Key>batched</Key></Object></Delete><Delete/>",
+        "501, <Delete><DryRun>true</DryRun><Object><Key>batched</Key></Object></Delete>",
+        "501, <Delete><Object><Key>batched</Key><Size>5</Size></Object></Delete>"
+    })
+    void aBatchWithAnElementThatWouldBePassedOverDeletesNothing(int status, String batch) {
+        holder.put("box/batched", "x").orThrow();
+
+        assertThat(holder.send("POST", "/box?delete", BodyPublishers.ofString(batch))
+                        .status())
+                .isEqualTo(status);
+        assertThat(holder.get("box/batched").text()).isEqualTo("x");
+    }
+
+    @Test
+    void aListingNamesTheOwnerWhenAskedTo() {
+        holder.put("box/owned", "x").orThrow();
+
+        assertThat(holder.send("GET", "/box?list-type=2&prefix=owned&fetch-owner=true")
+                        .text())
+                .contains("<Owner>");
+        assertThat(holder.list("box", "owned").text()).doesNotContain("<Owner>");
     }
 
     @Test

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Debian's AWS CLI, rclone and boto3, told nothing but an address and the keys. Each is driven by a script in its own
- * idiom, which fails at the first thing that is wrong.
+ * Debian's AWS CLI, rclone, s3cmd and boto3, and the AWS SDK for JavaScript, told nothing but an address and the keys.
+ * Each is driven by a script in its own idiom, which fails at the first thing that is wrong.
  */
 class RealClientsTest {
     @RegisterExtension
@@ -29,7 +29,8 @@ class RealClientsTest {
 
     @BeforeAll
     static void start() {
-        cluster = LAB.start(ClusterSpec.of(3, 1));
+        cluster = LAB.start(
+                ClusterSpec.of(3, 1).withSetting("http.domains", "media.test").withSetting("auth.max_url_life", "1d"));
         Retrying.untilOk(Duration.ofMinutes(1), () -> cluster.client().createBucket("ready"));
     }
 
@@ -48,18 +49,30 @@ class RealClientsTest {
         run("/usr/bin/python3", "boto3_client.py");
     }
 
+    @Test
+    void s3cmdSyncsCopiesModifiesAndSigns() {
+        run("bash", "s3cmd.sh");
+    }
+
+    @Test
+    void theSdkForJavaScriptUsesHostsPresignsAndFindsNothingInItsModelIgnored() {
+        run("node", "javascript/sdk.js");
+    }
+
     private void run(String interpreter, String script) {
         ClusterFile keys = cluster.describe();
         Tool.of(
                         "env",
                         "--ignore-environment",
                         "--chdir=" + home,
-                        "PATH=/usr/bin:/bin",
+                        "PATH=/usr/bin:/bin:" + System.getenv("PATH"),
                         "LANG=C.UTF-8",
                         "HOME=" + home,
                         "AWS_ACCESS_KEY_ID=" + keys.accessKey(),
                         "AWS_SECRET_ACCESS_KEY=" + keys.secretKey(),
                         "AWS_DEFAULT_REGION=us-east-1",
+                        "DRIFTWOOD_TOKEN=" + keys.token(),
+                        "NODE_PATH=" + Checkout.root().resolve("build/javascript-client/node_modules"),
                         "STORAGE_NODE=" + keys.nodes().getFirst().url(),
                         "COMPUTE_NODE=" + keys.nodes().getLast().url(),
                         interpreter,

@@ -11,12 +11,16 @@ import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.gateway.Gateway;
 import dev.driftwood.gateway.auth.Credentials;
+import dev.driftwood.gateway.auth.UrlLifetime;
+import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.placement.Policy;
 import dev.driftwood.store.StoreSettings;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.slf4j.event.Level;
 
@@ -121,10 +125,16 @@ public record NodeConfig(
                 file.required(Setting.TOKEN, identity()),
                 file.required(Setting.ACCESS_KEY, identity()),
                 file.required(Setting.SECRET_KEY, identity()));
+        List<String> domains = file.optional(Setting.HTTP_DOMAINS, Values.listOf(Values::domain))
+                .orElse(List.of());
+        var ownNames = new ArrayList<>(List.of(peerAddress.host(), listen.host()));
+        encryption.tls().ifPresent(tls -> ownNames.addAll(tls.hostNames()));
         return new Gateway.Settings(
                 listen.resolve(),
                 encryption.at(Encryption.Port.CLIENTS, listen),
+                new HostAddressing(domains, ownNames),
                 credentials,
+                new UrlLifetime(file.valueOr("7d", Setting.MAX_URL_LIFE, Values::duration)),
                 memory.bytesFor(Share.BODIES),
                 memory.bytesFor(Share.CONNECTIONS));
     }

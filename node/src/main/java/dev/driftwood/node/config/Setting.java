@@ -17,6 +17,7 @@ enum Setting {
     PEER_ADDRESS("peer.address"),
     PEER_LISTEN("peer.listen"),
     HTTP_LISTEN("http.listen"),
+    HTTP_DOMAINS("http.domains"),
     TLS_CA("tls.ca"),
     TLS_CERTIFICATE("tls.certificate"),
     TLS_KEY("tls.key"),
@@ -40,7 +41,8 @@ enum Setting {
     KEEP_RECORDS("invocation.keep_records"),
     TOKEN("auth.token", Kind.SECRET),
     ACCESS_KEY("auth.access_key"),
-    SECRET_KEY("auth.secret_key", Kind.SECRET);
+    SECRET_KEY("auth.secret_key", Kind.SECRET),
+    MAX_URL_LIFE("auth.max_url_life");
 
     enum Kind {
         PLAIN,

@@ -63,6 +63,14 @@ final class Values {
         return address;
     }
 
+    static String domain(String text) {
+        if (!text.matches("([\\w-]+\\.)*[a-zA-Z][\\w-]*")) {
+            throw new IllegalArgumentException(
+                    "a domain looks like s3.example.com, without a scheme, a star or a port");
+        }
+        return text;
+    }
+
     static <T> Function<String, List<T>> listOf(Function<String, T> item) {
         return text ->
                 Arrays.stream(text.split(",", -1)).map(String::strip).map(item).toList();

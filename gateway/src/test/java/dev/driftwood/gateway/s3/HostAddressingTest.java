@@ -1,0 +1,51 @@
+package dev.driftwood.gateway.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.gateway.http.RequestFailure;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HostAddressingTest {
+    private final HostAddressing addressing =
+            new HostAddressing(List.of("example.com", "S3.example.com"), List.of("s0.example.com", "s0.internal"));
+
+    @ParameterizedTest
+    @CsvSource({
+        "photos.localhost:7400, photos",
+        "photos.s3.localhost, photos",
+        "my.photos.s3.example.com:443, my.photos",
+        "PHOTOS.Example.com., photos"
+    })
+    void aNameUnderAKnownDomainIsABucket(String host, String bucket) {
+        assertThat(addressing.bucketIn(host)).contains(bucket);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "node:7400",
+                "10.0.0.1:7400",
+                "[::ffff:10.0.0.1]",
+                "[::1]:7400",
+                "s3.localhost:7400",
+                "s3.example.com",
+                "s0.example.com",
+                "s0.internal"
+            })
+    void anAddressADomainItselfAndTheNodesOwnNamesArePathStyle(String host) throws RequestFailure {
+        assertThat(addressing.bucketIn(host)).isEmpty();
+        addressing.requirePathStyle(host);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"photos.s3.example.org", "photos.node:7400", "photos.s0.internal", "photos.notexample.com"})
+    void anyOtherNameIsRefused(String host) {
+        assertThat(addressing.bucketIn(host)).isEmpty();
+        assertThatThrownBy(() -> addressing.requirePathStyle(host)).hasMessageContaining("http.domains");
+    }
+}
