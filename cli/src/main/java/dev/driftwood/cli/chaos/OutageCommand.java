@@ -66,8 +66,8 @@ final class OutageCommand implements Callable<Integer> {
     @Option(
             names = "--calm",
             paramLabel = "SECONDS",
-            description = "Load without a fault first. Default: ${DEFAULT-VALUE}.")
-    int calmSeconds = 45;
+            description = "Load without a fault before each outage. Default: ${DEFAULT-VALUE}.")
+    int calmSeconds = 20;
 
     @Override
     public Integer call() {

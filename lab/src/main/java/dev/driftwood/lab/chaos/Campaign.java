@@ -55,7 +55,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     /** With long outages in place of the short faults. */
     public Report run(Outages.Plan plan) {
         if (plan.needsOwnDisks() && !Stage.mayHaveDisks()) {
-            throw new LabException("slowing or stalling a disk needs root and loop devices");
+            throw new LabException("slowing, stalling or cutting the power of a disk needs root and loop devices");
         }
         if (plan.failures().contains(Outages.Failure.CUT)) {
             Rights.requireOverNetwork("cutting the network");

@@ -73,6 +73,12 @@ final class Majority {
         return new Span(0, Math.max(longest, span.end() - from)).length();
     }
 
+    /** The unbroken stretch with a majority that ends with the span. */
+    Duration lastWithin(Span span, Collection<String> keys) {
+        long from = outagesOf(span, keys).mapToLong(Span::end).max().orElse(span.start());
+        return new Span(Math.min(from, span.end()), span.end()).length();
+    }
+
     /** Whether there was a moment at which {@code key}'s shard had a majority while one of the others had none. */
     boolean outlasted(Span span, String key, Collection<String> others) {
         Set<Span> own = outagesOf(span, List.of(key)).collect(toSet());

@@ -9,6 +9,7 @@ import dev.driftwood.lab.chaos.history.Request.Invoke;
 import dev.driftwood.lab.chaos.history.Span;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,7 +48,8 @@ final class OutcomeCheck {
 
     /**
      * For how long, with a majority reachable, an accepted invocation is known to have gone without an outcome that a
-     * fit node could tell. A look-up that fails while its home is down does not show that it had not ended long before.
+     * fit node could tell. A look-up that fails counts only for the stretch with a majority in which it falls, since the
+     * invocation may have ended unseen in an earlier one.
      */
     static Duration waited(Invocation invocation, Conditions conditions) {
         Optional<Call> acceptance = invocation.acceptance();
@@ -57,6 +59,7 @@ final class OutcomeCheck {
         long ended = invocation.life().end();
         long accepted = acceptance.get().span().end();
         long unanswered = 0;
+        var failedLookUps = new ArrayList<Long>();
         for (Call call : invocation.calls()) {
             Span span = call.span();
             if (span.start() >= ended) {
@@ -66,17 +69,22 @@ final class OutcomeCheck {
             if (waiting && says(call, Standing::accepted) && conditions.wasFit(call.node(), span)) {
                 accepted = Math.min(accepted, span.start() + ACCEPTING_MICROS);
                 unanswered = Math.max(unanswered, Math.min(span.end(), ended));
-            } else if (says(call, standing -> standing.state().equals("pending"))
-                    || (call.request() instanceof Find
-                            && !says(call, Standing::ended)
-                            && conditions.wasFit(call.node(), span)
-                            && conditions.reachable().heldThroughout(span, List.of(invocation.id())))) {
+            } else if (says(call, standing -> standing.state().equals("pending"))) {
                 unanswered = Math.max(unanswered, span.start());
+            } else if (call.request() instanceof Find
+                    && !says(call, Standing::ended)
+                    && conditions.wasFit(call.node(), span)) {
+                failedLookUps.add(span.start());
             }
         }
-        return conditions
-                .reachable()
-                .longestWithin(new Span(accepted, Math.max(accepted, unanswered)), invocation.keysOfOutcome());
+        Majority majority = conditions.reachable();
+        Set<String> keys = invocation.keysOfOutcome();
+        Duration longest = majority.longestWithin(new Span(accepted, Math.max(accepted, unanswered)), keys);
+        for (long asked : failedLookUps) {
+            Duration last = majority.lastWithin(new Span(accepted, Math.max(accepted, asked)), keys);
+            longest = Collections.max(List.of(longest, last));
+        }
+        return longest;
     }
 
     private void checkAcceptance(Call acceptance) {

@@ -63,16 +63,18 @@ final class DiskFaults {
         disk.makeRoom();
     }
 
-    /** The processes stop first, so that none lives to see its disk fail. */
+    /** The process stops first, so that it does not live to see its disk fail. */
+    static void cutPower(Stage stage, LabNode node) {
+        stage.excuse(node);
+        node.pause();
+        stage.diskOf(node).cutPower();
+        node.kill();
+        stage.diskOf(node).restorePower();
+    }
+
     private static void blackOut(Scene scene, List<LabNode> nodes) {
         Stage stage = scene.stage();
-        Parallel.forEach(nodes, node -> {
-            stage.excuse(node);
-            node.pause();
-            stage.diskOf(node).cutPower();
-            node.kill();
-            stage.diskOf(node).restorePower();
-        });
+        Parallel.forEach(nodes, node -> cutPower(stage, node));
         scene.hold(0, 4);
         nodes.forEach(stage::start);
     }

@@ -10,6 +10,7 @@ import dev.driftwood.lab.chaos.history.Span;
 import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.LabNode;
+import dev.driftwood.lab.cluster.Role;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ public final class Outages {
 
     /** Just over the time in which every invocation must have its outcome once its shards are back. */
     private static final Duration AFTERMATH = Duration.ofSeconds(31);
+
+    private static final Duration LOOK_UP_INTERVAL = Duration.ofSeconds(5);
 
     /** A sample stops its node for a full collection, so only a long fault has them, and only a few. */
     private static final Duration SAMPLED_FROM = Duration.ofMinutes(4);
@@ -51,7 +54,9 @@ public final class Outages {
         KILL,
         /** Clients still reach them, so an answer from the wrong side is caught. */
         CUT,
-        PAUSE
+        PAUSE,
+        /** They fall silent, lose what they had not synced, and close no port that a peer could see. */
+        POWER_LOSS
     }
 
     /**
@@ -59,7 +64,7 @@ public final class Outages {
      * @param restarts of single storage nodes, before the first outage
      * @param repairs whether a disk is also replaced, and a node too, before the first outage
      * @param length of each outage
-     * @param calm the time without a fault before the first outage, to which the outages are compared
+     * @param calm the time without a fault before each outage, to which the outages are compared
      */
     public record Plan(
             List<Target> targets,
@@ -76,7 +81,9 @@ public final class Outages {
         }
 
         public boolean needsOwnDisks() {
-            return targets.contains(Target.SLOW_DISK) || targets.contains(Target.STALLED_DISK);
+            return targets.contains(Target.SLOW_DISK)
+                    || targets.contains(Target.STALLED_DISK)
+                    || failures.contains(Failure.POWER_LOSS);
         }
     }
 
@@ -98,7 +105,6 @@ public final class Outages {
     public void play() {
         try {
             age();
-            pause(plan.calm());
             plan.targets().forEach(this::strike);
         } catch (Stage.Stuck e) {
             stage.note(String.valueOf(e.getMessage()));
@@ -138,32 +144,29 @@ public final class Outages {
         }
     }
 
-    /** Clients stop asking nodes that are dead or paused, as they would behind a load balancer. */
     private void lose(String what, List<LabNode> victims) {
         Failure failure = plan.failures().get(outages++ % plan.failures().size());
-        String kind = failure.name().toLowerCase(Locale.ROOT) + "_" + what;
-        if (failure != Failure.CUT) {
-            victims.forEach(stage::hideFromClients);
-        }
-        try {
-            switch (failure) {
-                case KILL ->
-                    outage(
-                            kind,
-                            victims,
-                            () -> Parallel.forEach(victims, stage::kill),
-                            () -> victims.forEach(stage::start));
-                case PAUSE ->
-                    outage(
-                            kind,
-                            victims,
-                            () -> victims.forEach(LabNode::pause),
-                            () -> victims.forEach(LabNode::resume));
-                case CUT -> outage(kind, victims, () -> cutOff(what, victims), stage.cluster::heal);
+        Runnable begin = () -> {
+            if (failure != Failure.CUT) {
+                // Clients stop asking nodes that are dead or paused, as they would behind a load balancer.
+                victims.forEach(stage::hideFromClients);
             }
-        } finally {
-            victims.forEach(stage::showToClients);
-        }
+            switch (failure) {
+                case KILL -> Parallel.forEach(victims, stage::kill);
+                case PAUSE -> victims.forEach(LabNode::pause);
+                case CUT -> cutOff(what, victims);
+                case POWER_LOSS -> {
+                    cutOff(what, victims);
+                    Parallel.forEach(victims, node -> DiskFaults.cutPower(stage, node));
+                }
+            }
+        };
+        Runnable end = () -> {
+            stage.cluster.heal();
+            victims.forEach(LabNode::resume);
+            victims.forEach(stage::start);
+        };
+        outage(failure.name().toLowerCase(Locale.ROOT) + "_" + what, victims, begin, end);
     }
 
     /** A rack stays connected within itself. Other victims also lose one another, or they would be a majority. */
@@ -177,13 +180,14 @@ public final class Outages {
 
     /** The return is logged as a fault of its own, in which restarting nodes may take CPU from the others. */
     private void outage(String kind, List<LabNode> victims, Runnable begin, Runnable end) {
+        pause(plan.calm());
         boolean declaredLost = stage.during(kind, victims, () -> {
             try {
                 begin.run();
-                hold(victims);
+                hold();
                 workload.lookUpUnfinished();
                 return !stage.hasAsMembers(victims);
-            } catch (RuntimeException e) {
+            } catch (Stage.Stuck e) {
                 end.run();
                 throw e;
             }
@@ -197,20 +201,37 @@ public final class Outages {
             return true;
         });
         victims.forEach(stage::showToClients);
-        pause(AFTERMATH);
+        Deadline due = Deadline.after(AFTERMATH);
+        while (workload.lookUpUnfinished() > 0 && !due.hasPassed()) {
+            due.pause(LOOK_UP_INTERVAL);
+        }
         workload.lookUpUnfinished();
         stage.awaitSettled();
     }
 
-    private void hold(List<LabNode> victims) {
-        if (plan.length().compareTo(SAMPLED_FROM) < 0) {
-            pause(plan.length());
-            return;
+    private void hold() {
+        long start = System.nanoTime();
+        pause(plan.length().dividedBy(2 * MEMORY_SAMPLES));
+        stage.unimpaired().stream()
+                .filter(node -> node.role() == Role.COMPUTE)
+                .findFirst()
+                .ifPresent(this::restartUnseen);
+        for (int i = 1; i <= MEMORY_SAMPLES; i++) {
+            new Deadline(start + plan.length().toNanos() / MEMORY_SAMPLES * i).pause(plan.length());
+            if (plan.length().compareTo(SAMPLED_FROM) >= 0) {
+                stage.unimpaired().forEach(this::sampleMemory);
+            }
         }
-        for (int i = 0; i < MEMORY_SAMPLES; i++) {
-            pause(plan.length().dividedBy(MEMORY_SAMPLES));
-            stage.nodes().stream().filter(node -> !victims.contains(node)).forEach(this::sampleMemory);
-        }
+    }
+
+    /** It holds no replica, so no shard loses anything. But it forgets every function, key and bucket that it knew. */
+    private void restartUnseen(LabNode computeNode) {
+        stage.hideFromClients(computeNode);
+        stage.impair("restart", List.of(computeNode), () -> {
+            stage.kill(computeNode);
+            stage.start(computeNode);
+        });
+        stage.showToClients(computeNode);
     }
 
     private void sampleMemory(LabNode node) {

@@ -95,6 +95,7 @@ public final class Stage implements AutoCloseable {
     public void recover() {
         try {
             cluster.heal();
+            inService.forEach(this::showToClients);
             inService.forEach(node -> {
                 node.resume();
                 start(node);
@@ -214,7 +215,6 @@ public final class Stage implements AutoCloseable {
     }
 
     void showToClients(LabNode node) {
-        clients.remove(node.name());
         clients.add(
                 new Event.Node(node.name(), node.role().name().toLowerCase(Locale.ROOT), node.rack()), node.client());
     }

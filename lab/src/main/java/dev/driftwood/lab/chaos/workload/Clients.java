@@ -53,8 +53,10 @@ public final class Clients {
     }
 
     public void add(Event.Node node, DriftwoodClient http) {
-        history.accept(node);
-        targets.add(new Target(node.name(), http));
+        if (targets.stream().noneMatch(target -> target.name().equals(node.name()))) {
+            history.accept(node);
+            targets.add(new Target(node.name(), http));
+        }
     }
 
     /** For a node that clients no longer ask. */

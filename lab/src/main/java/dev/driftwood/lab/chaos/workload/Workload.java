@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -165,12 +166,13 @@ public final class Workload {
         return log;
     }
 
-    /** Asks once for each invocation that was last seen pending, whose client may have left. */
-    public void lookUpUnfinished() {
-        Parallel.map(
-                clients.unfinished(),
-                LOOK_UPS_AT_ONCE,
-                id -> clients.find(clients.any(ThreadLocalRandom.current()).withTimeout(AIMING), id));
+    /** Asks once for each invocation that was last seen pending, and returns how many of those have still not ended. */
+    public long lookUpUnfinished() {
+        Function<String, Reply> lookUp =
+                id -> clients.find(clients.any(ThreadLocalRandom.current()).withTimeout(AIMING), id);
+        return Parallel.map(clients.unfinished(), LOOK_UPS_AT_ONCE, lookUp).stream()
+                .filter(reply -> !(reply instanceof Reply.Standing standing && standing.ended()))
+                .count();
     }
 
     /** Asks for every invocation and reads every object, and returns when it did. The faults must be over. */

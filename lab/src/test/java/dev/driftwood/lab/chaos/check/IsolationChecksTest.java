@@ -60,9 +60,10 @@ class IsolationChecksTest {
     }
 
     @Test
-    void aLookUpThatFailsWhileItsHomeIsDownSaysNothingOfTheTimeBefore() {
+    void aLookUpThatFailsInAnOutageOrJustAfterSaysNothingOfTheTimeBefore() {
         story.call(APPENDER, PENDING).after(45);
         loseTheShardOf(ID, 100).after(90).find(ID, standing(503, ""));
+        story.after(12).find(ID, standing(503, ""));
         assertThat(endingAs(APPENDED)).isEmpty();
     }
 
