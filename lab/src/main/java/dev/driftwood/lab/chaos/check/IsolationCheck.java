@@ -27,8 +27,8 @@ import java.util.stream.Stream;
  * asked is not itself impaired. A refusal is not on time.
  *
  * <p>The promise holds only while the surviving nodes have the CPU for their load. So in a short fault, calls are left
- * out while a survivor's cores are saturated, as they are on one host whenever other nodes restart. A long fault gets
- * no such excuse, because a cluster can saturate itself with retries: its load must be chosen to fit the survivors.
+ * out while a survivor's cores are saturated, as they are on one host whenever other nodes restart. A sustained outage
+ * gets no such excuse, because a cluster can saturate itself with retries: its load must be chosen to fit the survivors.
  */
 final class IsolationCheck {
     static final Duration ON_TIME = Duration.ofSeconds(1);
@@ -41,8 +41,6 @@ final class IsolationCheck {
 
     /** A queue that built up while the cores were saturated takes a moment to drain. */
     private static final long DRAINING_MICROS = 2_000_000;
-
-    private static final Duration LONG_FAULT = Duration.ofMinutes(2);
 
     private final Conditions conditions;
     private final List<Saturation> saturations;
@@ -82,7 +80,7 @@ final class IsolationCheck {
         figures.add(figuresOf("no fault", betweenFaults));
         figures.add(figuresOf("all faults", duringFaults));
         conditions.faults().stream()
-                .filter(IsolationCheck::isLong)
+                .filter(Fault::sustained)
                 .forEach(fault -> figures.add(figuresOf(fault.name(), during(fault))));
         return figures;
     }
@@ -100,7 +98,7 @@ final class IsolationCheck {
         List<Fault> inForce = conditions.faultsIn(new Span(sent, sent)).toList();
         if (inForce.isEmpty()) {
             betweenFaults.add(call);
-        } else if (inForce.stream().anyMatch(IsolationCheck::isLong)
+        } else if (inForce.stream().anyMatch(Fault::sustained)
                 || !survivorsLackedCpu(new Span(sent - DRAINING_MICROS, due))) {
             duringFaults.add(call);
         }
@@ -168,9 +166,5 @@ final class IsolationCheck {
             case Reply.Silence _, Reply.NeverSent _ -> false;
             default -> true;
         };
-    }
-
-    private static boolean isLong(Fault fault) {
-        return fault.span().length().compareTo(LONG_FAULT) >= 0;
     }
 }

@@ -181,7 +181,7 @@ public final class Outages {
     /** The return is logged as a fault of its own, in which restarting nodes may take CPU from the others. */
     private void outage(String kind, List<LabNode> victims, Runnable begin, Runnable end) {
         pause(plan.calm());
-        boolean declaredLost = stage.during(kind, victims, () -> {
+        boolean declaredLost = stage.sustaining(kind, victims, () -> {
             try {
                 begin.run();
                 hold();

@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -189,6 +190,15 @@ public final class Stage implements AutoCloseable {
 
     /** Logs a fault as lasting for just as long as this action. */
     <T> T during(String kind, List<LabNode> victims, Supplier<T> action) {
+        return logging(kind, victims, UnaryOperator.identity(), action);
+    }
+
+    /** The same, for a fault under a load that the surviving nodes have the CPU for. */
+    <T> T sustaining(String kind, List<LabNode> victims, Supplier<T> action) {
+        return logging(kind, victims, Fault::asSustained, action);
+    }
+
+    private <T> T logging(String kind, List<LabNode> victims, UnaryOperator<Fault> marking, Supplier<T> action) {
         progress.accept(kind + " " + victims);
         long start = Span.now();
         impaired.addAll(victims);
@@ -197,7 +207,7 @@ public final class Stage implements AutoCloseable {
         } finally {
             victims.forEach(impaired::remove);
             List<String> names = victims.stream().map(LabNode::name).toList();
-            faults.add(Fault.during(new Span(start, Span.now()), kind, names));
+            faults.add(marking.apply(Fault.during(new Span(start, Span.now()), kind, names)));
         }
     }
 

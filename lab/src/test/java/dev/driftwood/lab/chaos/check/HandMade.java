@@ -121,6 +121,11 @@ final class HandMade {
         return this;
     }
 
+    HandMade sustained() {
+        faults.add(faults.removeLast().asSustained());
+        return this;
+    }
+
     /** From now on the key has a shard to itself on these nodes, and every other key is on s0, s1 and s3. */
     HandMade place(String key, String... nodes) {
         long hash = KeyHash.of(key).value();

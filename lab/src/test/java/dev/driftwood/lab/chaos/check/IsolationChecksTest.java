@@ -175,8 +175,8 @@ class IsolationChecksTest {
     }
 
     @Test
-    void butNotInALongOne() {
-        loseTheShardOf(STRUCK, 120).saturated(120, "s3").after(10).reads(6, SPARED, MISSING, 2);
+    void butNotInASustainedOutage() {
+        loseTheShardOf(STRUCK, 120).sustained().saturated(120, "s3").after(10).reads(6, SPARED, MISSING, 2);
         assertThat(story.broken()).containsExactly(Promise.ISOLATED);
     }
 
