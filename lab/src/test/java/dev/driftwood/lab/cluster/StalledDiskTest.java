@@ -1,22 +1,68 @@
 package dev.driftwood.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.host.ByteSize;
+import dev.driftwood.lab.host.HostProcess;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class StalledDiskTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int WRITES = 20;
+    private static final int MIB = 1 << 20;
 
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
+
+    /** The kernel counts a byte as read when it is asked for, so what exceeds the disk's speed is waiting at the disk. */
+    @Test
+    void aFloodOfColdReadsWaitsInTheNodeAndNotAtASlowDisk() {
+        ClusterFixture.assumeNetworkRights();
+        LabNode node = LAB.start(ClusterSpec.of(1, 0)).node("s0");
+        DriftwoodClient client = node.client();
+        byte[] content = new byte[2 * MIB];
+        new Random(1).nextBytes(content);
+        List<String> names =
+                IntStream.range(0, 64).mapToObj(i -> "lab/cold" + i).toList();
+        Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
+        names.forEach(name -> Retrying.untilOk(PATIENCE, () -> client.put(name, content)));
+        node.evictObjects();
+        HostProcess process = node.process().orElseThrow();
+
+        node.slowDisk(new ByteSize(MIB));
+        client.get(names.getFirst()).orThrow();
+        long readBefore = process.diskReadBytes();
+        long start = System.nanoTime();
+        var flood = CompletableFuture.supplyAsync(
+                () -> Parallel.map(names, names.size(), name -> client.get(name).body()), Thread::startVirtualThread);
+        try {
+            await().during(Duration.ofSeconds(3))
+                    .atMost(PATIENCE)
+                    .failFast(() -> {
+                        long served = MIB
+                                * Duration.ofNanos(System.nanoTime() - start).toMillis()
+                                / 1000;
+                        assertThat(process.diskReadBytes() - readBefore - served)
+                                .isLessThan(4 * MIB);
+                    })
+                    .until(() -> !flood.isDone());
+        } finally {
+            node.restoreDiskSpeed();
+        }
+        assertThat(flood.join()).allMatch(body -> Arrays.equals(body, content));
+    }
 
     @Test
     void aReadThatWaitsForTheDiskHoldsUpNothingElseOnAOneCoreNode() {

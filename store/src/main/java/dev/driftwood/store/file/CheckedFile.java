@@ -12,7 +12,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.zip.CRC32C;
 
@@ -31,9 +30,11 @@ public final class CheckedFile implements AutoCloseable {
     private static final int MAX_IDLE_SCRATCH_BUFFERS = 32;
     private static final BlockingQueue<ByteBuffer> SCRATCH = new ArrayBlockingQueue<>(MAX_IDLE_SCRATCH_BUFFERS);
 
-    private static final int MAX_READS_AT_THE_DISK = 16;
-    private static final Executor DISK_THREADS = Executors.newFixedThreadPool(
-            MAX_READS_AT_THE_DISK, Thread.ofPlatform().name("disk-", 0).daemon().factory());
+    private static final ReadConcurrencyLimit DISK = new ReadConcurrencyLimit(
+            Executors.newFixedThreadPool(
+                    ReadConcurrencyLimit.MOST_AT_ONCE,
+                    Thread.ofPlatform().name("disk-", 0).daemon().factory()),
+            System::nanoTime);
 
     private final Path path;
     private final StoredFile file;
@@ -41,6 +42,7 @@ public final class CheckedFile implements AutoCloseable {
     private final CRC32C crc = new CRC32C();
     private final ByteBuffer sums = ByteBuffer.allocate(SUMS_PER_LOAD * Integer.BYTES);
     private long firstLoadedSum = -1;
+    private boolean readsAhead = true;
 
     /** Returns how many bytes it read. It may be repeated. */
     private interface Step {
@@ -167,7 +169,7 @@ public final class CheckedFile implements AutoCloseable {
             return step.run();
         } catch (NotCached _) {
             var atTheDisk = new CompletableFuture<Integer>();
-            DISK_THREADS.execute(() -> {
+            DISK.execute(() -> {
                 try {
                     atTheDisk.complete(step.run());
                 } catch (IOException | RuntimeException e) {
@@ -187,8 +189,16 @@ public final class CheckedFile implements AutoCloseable {
 
     /** Fills a buffer from its start. */
     private void fill(ByteBuffer buffer, long position) throws IOException {
+        boolean isCongested = DISK.isCongested();
+        if (isCongested && readsAhead) {
+            PageCache.stopReadingAhead(channel);
+            readsAhead = false;
+        }
         if (!Thread.currentThread().isVirtual()) {
             fillRest(buffer, position);
+        } else if (isCongested) {
+            // Even a read that does not wait would have the kernel fetch what is missing, outside the limit.
+            fillRestIfCached(buffer, position);
         } else if (buffer.isDirect()) {
             PageCache.read(channel, position, buffer);
             if (buffer.hasRemaining()) {

@@ -19,12 +19,19 @@ import java.nio.channels.FileChannel;
 /** What the kernel can give of a file without waiting for the disk. */
 final class PageCache {
     private static final int RWF_NOWAIT = 8;
+    private static final int POSIX_FADV_RANDOM = 1;
 
     @SuppressWarnings("restricted")
     private static final MethodHandle PREADV2 = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("preadv2"),
                     FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+    @SuppressWarnings("restricted")
+    private static final MethodHandle FADVISE = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("posix_fadvise"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private static final MethodHandle DESCRIPTOR = descriptorOfChannel();
 
@@ -49,6 +56,17 @@ final class PageCache {
             Reference.reachabilityFence(file);
         }
         into.position(into.position() + (int) Math.max(0, count));
+    }
+
+    /** From now on, a read through this channel takes from the disk only what it asks for. */
+    static void stopReadingAhead(FileChannel file) {
+        try {
+            int _ = (int) FADVISE.invokeExact((int) DESCRIPTOR.invokeExact(file), 0L, 0L, POSIX_FADV_RANDOM);
+        } catch (Throwable e) {
+            throw new AssertionError("a system call throws nothing", e);
+        } finally {
+            Reference.reachabilityFence(file);
+        }
     }
 
     /** Whether all of the range is there. It takes four system calls. The mapping is asked about, and never touched. */
