@@ -58,6 +58,7 @@ public final class Quotes implements Market {
     private static final int NEAR_BYSTANDERS = 4;
     private static final int FAR_BYSTANDERS = 4;
     private static final int QUOTES_AVERAGED = 16;
+    private static final int MAX_RANKINGS = 1024;
 
     /** A slow disk is as much worth avoiding as this wait. */
     private static final Duration SLOW_DISK = Duration.ofMillis(500);
@@ -82,6 +83,7 @@ public final class Quotes implements Market {
             .executor(Runnable::run)
             .build();
     private final Cache<String, List<NodeId>> rankings = Caffeine.newBuilder()
+            .maximumSize(MAX_RANKINGS)
             .expireAfterWrite(MEMORY)
             .executor(Runnable::run)
             .build();

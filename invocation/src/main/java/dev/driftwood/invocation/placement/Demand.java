@@ -71,7 +71,7 @@ public final class Demand {
 
     /** Notes what an object's holders say of it. */
     public synchronized void heard(String key, int opensASecond) {
-        if (opensASecond > 0) {
+        if (opensASecond > 0 && (hotObjects.size() < MAX_TRACKED || hotObjects.containsKey(key))) {
             long now = nanoTime.getAsLong();
             hotObjects.computeIfAbsent(key, _ -> new Flow(key, now)).popularUntil = now + HEARSAY_LIFE.toNanos();
         }
