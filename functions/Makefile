@@ -30,7 +30,7 @@ INCLUDES_picture := jpeg spng webp
 INCLUDES_sound := FLAC opusenc opus mp3lame
 
 .PHONY: all native
-all: $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/examples/resize_ppm.wasm
+all: $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
@@ -86,7 +86,7 @@ $(BUILD)/functions/%.wasm: shipped/%.c $(WASM)/libmedia.a $(RULES) | $$(call pre
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # What the history checker and the benchmarks deploy.
-$(BUILD)/chaos/probe.wasm $(BUILD)/examples/resize_ppm.wasm: $(BUILD)/%.wasm: %.c $(RULES)
+$(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm: $(BUILD)/%.wasm: %.c $(RULES)
 	mkdir -p $(@D)
 	sdk/cc $(CFLAGS) $< -o $@
 

@@ -54,6 +54,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [18](18-copies-fill-as-they-are-read.md) | How do copies of a hot object spread? | Down a tree that crosses into each rack once |
 | [46](46-a-full-link-is-not-a-slow-holder.md) | Why did downloads break off on a busy link? | Readers took the link for a slow holder, and asked again |
 | [53](53-one-nodes-true-share.md) | Does a node cope with its share of 90 million objects? | Yes, in under 1 GiB |
+| [73](73-the-reserve-is-for-freeing-space.md) | What still works on a full disk? | Deleting, expiring, revoking and settling. New work is refused first |
+| [74](74-reads-wait-in-the-node.md) | Why did slow disks take consensus down? | The kernel's reading ahead filled the disk's queue. Now reads wait in the node |
 
 ## Consensus and membership
 

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             ViralBenchCommand.class,
             ParkedBenchCommand.class,
             OverloadBenchCommand.class,
+            SoakBenchCommand.class,
             StoreBenchCommand.class,
             ScaleBenchCommand.class,
             ShareBenchCommand.class,

@@ -83,6 +83,21 @@ public record HostProcess(long pid, long startTick, String boot) {
         return 1024 * figure("status", "VmHWM:");
     }
 
+    public long threads() {
+        return figure("status", "Threads:");
+    }
+
+    public long openDescriptors() {
+        String[] descriptors =
+                Path.of("/proc", Long.toString(pid), "fd").toFile().list();
+        return descriptors == null ? 0 : descriptors.length;
+    }
+
+    /** The regions of its address space, of which the kernel allows {@code vm.max_map_count}. */
+    public long memoryMappings() {
+        return readProc(pid, "maps").stream().flatMap(String::lines).count();
+    }
+
     /** What it has read from the disk itself, and not from the page cache; zero once the process has ended. */
     public long diskReadBytes() {
         return figure("io", "read_bytes:");
