@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach its witnesses, so it does not vote. Its log names them."
 
+      - alert: DriftwoodCatalogUnreachable
+        expr: driftwood_catalog_unreachable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches too few nodes to check keys and functions, and refuses them. Look for a partition."
+
       - alert: DriftwoodReplicaLagging
         expr: driftwood_consensus_lag_entries > 1000
         for: 15m

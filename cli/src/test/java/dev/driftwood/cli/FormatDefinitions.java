@@ -52,6 +52,9 @@ final class FormatDefinitions {
             "store.shard.Keys#.*",
             "store.file.FileFormat#.*",
             "store.file.Shelf#folderOf|pathOf|nameOf",
+            "store.catalog.Quorums#<clinit>|lambda.*",
+            "store.catalog.Section#keyOf",
+            "store.catalog.Segment#numberFor",
             "invocation.home.Digests#.*",
             "gateway.auth.Credentials#derive",
             "gateway.s3.Staging#partName|idPrefixAt");
@@ -61,7 +64,7 @@ final class FormatDefinitions {
             Pattern.compile("dev\\.driftwood\\.(continuation|cluster\\.tls|gateway\\.(auth|http)|lab|cli)\\..*");
 
     private static final Pattern TAKES_A_NAME = Pattern.compile(
-            "Path\\.resolve(Sibling)?|ObjectName\\.system|ByteString\\.copyFromUtf8|Rpc\\.of|MachineId\\.<init>");
+            "Path\\.resolve(Sibling)?|ObjectName\\.system|ByteString\\.copyFromUtf8|Rpc\\.of|Section\\.<init>|MachineId\\.<init>");
     private static final Pattern PACKS_A_NUMBER =
             Pattern.compile("(ByteBuffer|ByteBuf|DataOutput\\w*)\\.(put|write|set)(Short|Int|Long)(LE)?");
 

@@ -69,7 +69,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(Settings settings, Services node, MeterRegistry meters) throws IOException {
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
-        var keys = new Keys(node.store());
+        var keys = new Keys(node.store().catalog());
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
         var s3 = new S3Api(node.store(), admission("http_objects", 3 * quarter, node.turnstile(), meters), clock);

@@ -1,6 +1,7 @@
 package dev.driftwood.store;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
@@ -53,10 +54,13 @@ public interface ObjectStore extends ObjectCalls {
     /** Applies the mutation at most once, trying again through leader changes until the deadline. */
     WriteResult write(Mutation mutation, Deadline deadline);
 
+    /** The metadata that every node keeps in memory, of which buckets are one section. */
+    Catalog catalog();
+
     /** @return false if it existed already */
     boolean createBucket(String bucket, Deadline deadline);
 
-    /** Answered from memory for a bucket that this node saw in the last second, or cannot ask about again. */
+    /** Answered from this node's copy of the catalog, for a bucket that exists. */
     boolean bucketExists(String bucket, Deadline deadline);
 
     BucketRemoval deleteBucket(String bucket, Deadline deadline);

@@ -6,6 +6,8 @@ import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.copy.Copies;
 import dev.driftwood.store.copy.RemoteFiles;
 import dev.driftwood.store.copy.Tracker;
@@ -23,6 +25,7 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.Puller;
+import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.read.Lister;
 import dev.driftwood.store.read.ObjectReader;
@@ -51,6 +54,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final Versions versions;
     private final Readers readers;
     private final Writer writer;
+    private final Catalog catalog;
     private final Buckets buckets;
     private final Budget listings;
     private final Upkeep upkeep;
@@ -70,7 +74,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         Puller puller = new Puller(transport, maps, liveness, meters);
         shards = new Shards(groups, maps);
         upkeep = new Upkeep(new Upkeep.Node(transport.self(), settings, shards, shelf, custody), puller, meters);
-        versions = new Versions(shards, sixteenth);
+        versions = new Versions(shards, new ReplicaLookUps(transport, maps, shards), sixteenth);
         listings = new Budget("listings", Math.max(LISTING_MEMORY_BYTES, sixteenth));
         RemoteFiles remote = new RemoteFiles(
                 puller,
@@ -79,17 +83,19 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new Budget("read-ahead", 3 * sixteenth),
                 meters);
         readers = new Readers(shards, versions, shelf, remote, upkeep, Count.READ.in(meters, "from", "here"));
-        buckets = new Buckets(this);
+        catalog = new Catalog(groups, meters);
+        buckets = new Buckets(this, catalog);
         writer = new Writer(
                 new Uploads(shards, transport, shelf, custody, new Budget("uploads", 9 * sixteenth)),
                 settings.uploadLife(),
-                buckets::admitsWrites);
+                buckets::exists);
         new FileService(shelf, custody, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         Gauge.builder("driftwood.store.disk.slow", () -> shelf.pace().isSlow() ? 1 : 0)
                 .description("1 while reads that miss the page cache are slow")
                 .register(meters);
         groups.register(new ObjectMachine());
+        groups.register(new CatalogMachine());
         groups.promoteWhen(upkeep::isFit);
     }
 
@@ -180,6 +186,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public boolean isDiskSlow() {
         return readers.shelf().pace().isSlow();
+    }
+
+    @Override
+    public Catalog catalog() {
+        return catalog;
     }
 
     @Override

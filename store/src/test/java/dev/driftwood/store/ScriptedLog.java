@@ -17,6 +17,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
 import java.util.ArrayDeque;
@@ -40,6 +41,9 @@ final class ScriptedLog {
 
     private final Machine machine = new ObjectMachine();
     private final MemoryTable table = new MemoryTable();
+    /** The catalog is outside the script: it always answers, and this one table stands for all of its groups. */
+    private final MemoryTable catalog = new MemoryTable();
+
     private final Queue<Fate> script = new ArrayDeque<>();
     private Fate afterScript = Fate.COMMITTED;
     private Roster roster = Roster.UNKNOWN;
@@ -90,6 +94,14 @@ final class ScriptedLog {
         return machine.query(query, table, context());
     }
 
+    private synchronized ByteString applyToCatalog(ByteString command) {
+        return new CatalogMachine().apply(command, catalog, context());
+    }
+
+    private synchronized ByteString queryCatalog(ByteString query) {
+        return new CatalogMachine().query(query, catalog, context());
+    }
+
     private synchronized <T> T read(BiFunction<TableView, Context, T> reader) {
         return reader.apply(table, context());
     }
@@ -117,12 +129,12 @@ final class ScriptedLog {
         @Override
         public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
-            return ScriptedLog.this.propose(command);
+            return id.equals(CatalogMachine.ID) ? applyToCatalog(command) : ScriptedLog.this.propose(command);
         }
 
         @Override
         public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) {
-            return ScriptedLog.this.query(query);
+            return id.equals(CatalogMachine.ID) ? queryCatalog(query) : ScriptedLog.this.query(query);
         }
 
         @Override

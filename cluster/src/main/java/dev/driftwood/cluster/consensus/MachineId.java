@@ -1,6 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
-/** Names a machine in logs and on disk, so it never changes. The map is 1, objects are 2 and invocations are 3. */
+/** Names a machine in logs and on disk, so it never changes. The map is 1, objects are 2, invocations are 3 and the catalog is 4. */
 public record MachineId(int value) {
     private static final int GREATEST = 254;
 

@@ -7,6 +7,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
@@ -36,6 +37,7 @@ public final class Versions {
     private static final int SPREAD_FROM_A_SECOND = 500;
 
     private final Shards shards;
+    private final ReplicaLookUps replicas;
     private final Cache<ObjectName, Integer> popular = Caffeine.newBuilder()
             .maximumSize(MAX_POPULAR)
             .expireAfterWrite(POPULARITY_MEMORY)
@@ -46,8 +48,9 @@ public final class Versions {
 
     record Pin(ObjectName name, long version) {}
 
-    public Versions(Shards shards, long cacheBytes) {
+    public Versions(Shards shards, ReplicaLookUps replicas, long cacheBytes) {
         this.shards = shards;
+        this.replicas = replicas;
         this.layouts = Caffeine.newBuilder()
                 .maximumWeight(cacheBytes)
                 .weigher((Pin pin, Layout layout) -> ENTRY_OVERHEAD_BYTES
@@ -91,7 +94,17 @@ public final class Versions {
     }
 
     Layout layout(Pin pin, long offset, Deadline deadline) {
-        return layoutHere(pin, offset).orElseGet(() -> freshLayout(pin, offset, deadline));
+        return layoutHere(pin, offset)
+                .or(() -> layoutOfSystemObject(pin, offset, deadline))
+                .orElseGet(() -> freshLayout(pin, offset, deadline));
+    }
+
+    /** Calls on every shard need the system's own objects, such as code, so these are read even without a majority. */
+    private Optional<Layout> layoutOfSystemObject(Pin pin, long offset, Deadline deadline) {
+        return pin.name().bucket().equals(ObjectName.SYSTEM_BUCKET)
+                ? replicas.locate(pin.name().hash(), request(pin, offset), deadline)
+                        .map(located -> remember(pin, located))
+                : Optional.empty();
     }
 
     /** Asks no other node. */

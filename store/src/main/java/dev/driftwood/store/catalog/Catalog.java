@@ -1,0 +1,200 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.CatalogState;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * The metadata that every request needs. Each node keeps all of it in memory, and reads that copy under a lease.
+ * Thread-safe. Calls that cannot finish throw a {@link StoreException}.
+ *
+ * <p>The map's group is the <b>primary</b>, which orders the changes. Two dozen shards keep <b>mirrors</b>. A change is
+ * committed at the primary, and is <b>published</b> once more than two thirds of the mirrors have it too. A node renews
+ * its lease from the primary alone, or else from any third of the mirrors. So no single group is needed for reading.
+ *
+ * <h2>Why no node uses an old entry after {@link #change} and {@link #awaitOldLeases} have returned</h2>
+ *
+ * <ol>
+ *   <li>Each group's copy only moves forwards, and is read linearizably. Restarts, old disks, moves and splits of the
+ *       groups are dealt with by consensus, as they are for objects.
+ *   <li>Every read quorum has a group that every published change has reached. So a renewal that begins after a change
+ *       was published brings that change, or a later one, into the node's copy.
+ *   <li>A lease is counted from when its renewal began. So one that lacks the change began before the change was
+ *       published, and has run out by the time that the writer has waited for a lease's length. No message has to reach
+ *       the node that holds it, which may be paused or cut off. This needs clocks that run at about the same rate.
+ *   <li>The copy is not kept on disk, so a node that restarts has no lease and nothing old to believe.
+ * </ol>
+ *
+ * A new name needs no such wait, because a node renews its lease before it says that a name is absent.
+ */
+public final class Catalog {
+    /** Other nodes' clocks may run slower than this one's, though never by a tenth. */
+    private static final Duration OLD_LEASES_END = ReadLease.LENGTH.plus(ReadLease.LENGTH.dividedBy(10));
+
+    private static final Duration PATIENCE_BEFORE_LAST_KNOWN = Duration.ofSeconds(1);
+    private static final int LONGEST_PAUSE_AFTER_CONFLICT_MILLIS = 20;
+
+    private final Replication replication;
+    private final ReadLease lease;
+    private final LeaseClock clock;
+    private final InstantSource wallClock;
+
+    public Catalog(GroupCalls groups, MeterRegistry meters) {
+        this(groups, LeaseClock.SYSTEM, InstantSource.system());
+        Gauge.builder("driftwood.catalog.size", () -> lastKnown().bytes())
+                .description("This node's copy of the catalog, which holds at most 8 MiB")
+                .baseUnit("bytes")
+                .register(meters);
+        Gauge.builder("driftwood.catalog.unreachable", () -> lease.isFailing() ? 1 : 0)
+                .description("1 while this node cannot confirm its copy of the catalog, and so refuses keys and calls")
+                .register(meters);
+    }
+
+    Catalog(GroupCalls groups, LeaseClock clock, InstantSource wallClock) {
+        this.replication = new Replication(groups);
+        this.lease = new ReadLease(replication, clock);
+        this.clock = clock;
+        this.wallClock = wallClock;
+    }
+
+    /** The entry as it was at most a lease ago. While the lease is held, an entry that exists costs no message. */
+    public <T extends MessageLite> Optional<Entry<T>> get(Section<T> section, String name, Deadline deadline) {
+        Optional<Entry<T>> leased = lease.isHeld() ? lastKnown().get(section, name) : Optional.empty();
+        return leased.or(() -> latest(deadline).get(section, name));
+    }
+
+    /** Like {@link #get}, but rather than fail, it returns an entry that this node has seen and cannot confirm. */
+    public <T extends MessageLite> Optional<Entry<T>> getOrLastKnown(
+            Section<T> section, String name, Deadline deadline) {
+        if (lastKnown().get(section, name).isEmpty()) {
+            return latest(deadline).get(section, name);
+        }
+        if (lease.isFailing()) {
+            lease.renewInBackground();
+        } else if (!lease.isHeld()) {
+            var _ = lease.renew(deadline.atMost(PATIENCE_BEFORE_LAST_KNOWN));
+        }
+        return lastKnown().get(section, name);
+    }
+
+    /** A copy with every change that was published before this call. */
+    public Snapshot latest(Deadline deadline) {
+        if (!lease.renew(deadline)) {
+            throw new StoreException.Unavailable(
+                    "the catalog cannot be read: neither the map's group nor a third of the shards answered", null);
+        }
+        return lastKnown();
+    }
+
+    /** This node's copy, which may be of any age. It never blocks. */
+    public Snapshot lastKnown() {
+        return replication.copy();
+    }
+
+    /**
+     * Runs the body as a transaction, and returns its result once everything that it read or wrote is published. From
+     * then on every node finds the names that it added, but may use what it replaced or removed for one more lease.
+     *
+     * <p>The body is run again after a conflict, and also after a commit whose outcome is in doubt. So it must do nothing
+     * outside the transaction, and must be harmless if it meets its own earlier writes.
+     *
+     * @throws StoreException.OutcomeUnknown if the change may have been committed, but is not known to be published
+     */
+    public <R> R change(Deadline deadline, Function<Transaction, R> body) {
+        boolean mayHaveCommitted = false;
+        try {
+            do {
+                Transaction transaction = begin(deadline);
+                R result = body.apply(transaction);
+                List<Segment> changed = transaction.changedSegments();
+                try {
+                    if (changed.isEmpty()
+                            || replication.install(Quorums.PRIMARY, transaction.commandFor(changed), deadline)) {
+                        mayHaveCommitted |= !changed.isEmpty();
+                        replication.adopt(changed);
+                        publish(deadline);
+                        return result;
+                    }
+                } catch (OutcomeUnknown _) {
+                    mayHaveCommitted = true;
+                }
+            } while (deadline.pause(pauseAfterConflict()));
+            throw new NotApplied("other changes kept getting in first");
+        } catch (NotApplied e) {
+            throw failure(e, mayHaveCommitted);
+        }
+    }
+
+    /**
+     * Returns once no node would find the entry, and says whether it existed. It waits either way, because this may be
+     * the repeat of a call that removed the entry a moment ago and was cut off.
+     */
+    public <T extends MessageLite> boolean remove(Section<T> section, String name, Deadline deadline) {
+        var existed = new AtomicBoolean();
+        change(deadline, transaction -> existed.compareAndSet(false, transaction.remove(section, name)));
+        awaitOldLeases();
+        return existed.get();
+    }
+
+    /** Call it after {@link #change}. It returns once no node would use what that change replaced or removed. */
+    public void awaitOldLeases() {
+        try {
+            clock.sleep(OLD_LEASES_END);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException.OutcomeUnknown("the change is saved, but other nodes may not know of it yet", e);
+        }
+    }
+
+    private Transaction begin(Deadline deadline) throws NotApplied {
+        Snapshot seenEarlier = lastKnown();
+        CatalogState primary = replication.revisionsAt(Quorums.PRIMARY, deadline);
+        // This sends nothing, unless the primary was revived from a replica that lacked what this node has seen.
+        replication.push(Quorums.PRIMARY, primary, seenEarlier, deadline);
+        replication.pull(Quorums.PRIMARY, primary, deadline);
+        return new Transaction(lastKnown(), primary.getLeastNewRevision(), wallClock.instant());
+    }
+
+    /** It sends each mirror all that it lacks, so every change also mends the mirrors that missed earlier ones. */
+    private void publish(Deadline deadline) throws NotApplied {
+        Snapshot snapshot = lastKnown();
+        int reached = Replication.poll(Quorums.MIRRORS, mirror -> {
+                    replication.push(mirror, replication.revisionsAt(mirror, deadline), snapshot, deadline);
+                    return true;
+                })
+                .await(answers -> answers.size() >= Quorums.MIRRORS_TO_WRITE, deadline)
+                .size();
+        if (reached < Quorums.MIRRORS_TO_WRITE) {
+            throw new NotApplied("only %d of the catalog's %d mirrors answered, and a change needs %d"
+                    .formatted(reached, Quorums.MIRRORS.size(), Quorums.MIRRORS_TO_WRITE));
+        }
+    }
+
+    private static Duration pauseAfterConflict() {
+        return Duration.ofMillis(ThreadLocalRandom.current().nextInt(LONGEST_PAUSE_AFTER_CONFLICT_MILLIS));
+    }
+
+    private static StoreException failure(NotApplied cause, boolean mayHaveCommitted) {
+        String why = "the catalog cannot be changed: " + cause.getMessage();
+        if (mayHaveCommitted) {
+            return new StoreException.OutcomeUnknown(why, cause);
+        }
+        return cause instanceof NotApplied.NoRoom
+                ? new StoreException.DiskFull(why)
+                : new StoreException.Unavailable(why, cause);
+    }
+}

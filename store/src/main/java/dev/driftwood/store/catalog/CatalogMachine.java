@@ -1,0 +1,99 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.Machine;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.Table;
+import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.store.wire.CatalogInstall;
+import dev.driftwood.store.wire.CatalogQuery;
+import dev.driftwood.store.wire.CatalogSegment;
+import dev.driftwood.store.wire.CatalogState;
+import java.util.Collections;
+
+/**
+ * One group's copy of the catalog. The primary and the mirrors run the same rule: a segment is replaced only by a higher
+ * revision of it. So any command may be repeated, or arrive late.
+ *
+ * <pre>
+ * "revisions"      -> a CatalogState with every segment's revision, so that renewing a lease reads one small value
+ * "segment/NUMBER" -> a CatalogSegment
+ * </pre>
+ */
+public final class CatalogMachine implements Machine {
+    public static final MachineId ID = new MachineId(4);
+
+    private static final ByteString REVISIONS = ByteString.copyFromUtf8("revisions");
+
+    @Override
+    public MachineId id() {
+        return ID;
+    }
+
+    @Override
+    public ByteString apply(ByteString command, Table table, Context context) {
+        CatalogInstall install = parse(CatalogInstall.parser(), command);
+        CatalogState.Builder state = revisionsIn(table);
+        boolean isExpected = install.getExpectedRevisionsMap().entrySet().stream()
+                .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue());
+        if (isExpected) {
+            for (CatalogSegment segment : install.getSegmentsList()) {
+                if (segment.getRevision() > state.getRevisions(segment.getNumber())) {
+                    state.setRevisions(segment.getNumber(), segment.getRevision());
+                    table.put(keyOf(segment.getNumber()), segment.toByteString());
+                    table.put(REVISIONS, state.build().toByteString());
+                }
+            }
+        }
+        return BoolValue.of(isExpected).toByteString();
+    }
+
+    @Override
+    public ByteString query(ByteString query, TableView table, Context context) {
+        CatalogState.Builder state =
+                revisionsIn(table).setLeastNewRevision(Era.of(context.index()).firstIndex());
+        int bytes = 0;
+        for (int number : parse(CatalogQuery.parser(), query).getWantedList()) {
+            if (bytes < Segment.BATCH_BYTES && state.getRevisions(number) > 0) {
+                ByteString segment = table.get(keyOf(number)).orElseThrow();
+                state.addSegments(parse(CatalogSegment.parser(), segment));
+                bytes += segment.size();
+            }
+        }
+        return state.build().toByteString();
+    }
+
+    /** Both halves of a split start with the whole table, and only a half that has a mirror's position needs it. */
+    @Override
+    public void narrow(Table table, Context context) {
+        if (Quorums.MIRRORS.stream().noneMatch(context.range()::contains)) {
+            table.delete(REVISIONS);
+            for (int number = 0; number < Segment.COUNT; number++) {
+                table.delete(keyOf(number));
+            }
+        }
+    }
+
+    private static CatalogState.Builder revisionsIn(TableView table) {
+        return table.get(REVISIONS)
+                .map(saved -> parse(CatalogState.parser(), saved).toBuilder())
+                .orElseGet(() -> CatalogState.newBuilder().addAllRevisions(Collections.nCopies(Segment.COUNT, 0L)));
+    }
+
+    private static ByteString keyOf(int number) {
+        return ByteString.copyFromUtf8("segment/" + number);
+    }
+
+    static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a message of the catalog is malformed", e);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.BoolValue;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.GroupFailure;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Poll;
+import dev.driftwood.store.wire.CatalogInstall;
+import dev.driftwood.store.wire.CatalogQuery;
+import dev.driftwood.store.wire.CatalogState;
+import java.util.Collection;
+import java.util.List;
+
+/** This node's copy of the catalog, and the calls that move segments between it and the groups. Thread-safe. */
+final class Replication {
+    @FunctionalInterface
+    interface GroupCall<T> {
+        T to(Recipient group) throws GroupFailure;
+    }
+
+    private final GroupCalls groups;
+    private volatile Snapshot copy = Snapshot.EMPTY;
+
+    Replication(GroupCalls groups) {
+        this.groups = groups;
+    }
+
+    /** It only ever moves forwards, and holds nothing that the primary has not committed. */
+    Snapshot copy() {
+        return copy;
+    }
+
+    synchronized void adopt(List<Segment> committed) {
+        copy = copy.merge(committed);
+    }
+
+    /** The group's revisions, with everything that it had committed when this call began. */
+    CatalogState revisionsAt(Recipient group, Deadline deadline) throws NotApplied {
+        return query(group, List.of(), deadline);
+    }
+
+    /** Brings this node's copy up to the revisions that the group has reported. */
+    void pull(Recipient group, CatalogState reported, Deadline deadline) throws NotApplied {
+        for (List<Integer> wanted = copy().olderThan(reported);
+                !wanted.isEmpty();
+                wanted = copy().olderThan(reported)) {
+            adopt(query(group, wanted, deadline).getSegmentsList().stream()
+                    .map(Segment::of)
+                    .toList());
+            if (copy().olderThan(reported).equals(wanted)) {
+                throw new NotApplied(group + " has lost revisions that it reported, as a revived group may");
+            }
+        }
+    }
+
+    /** Brings a group that has reported these revisions up to the snapshot. */
+    void push(Recipient group, CatalogState reported, Snapshot snapshot, Deadline deadline) throws NotApplied {
+        List<Segment> lacking = snapshot.newerThan(reported);
+        for (int next = 0; next < lacking.size(); ) {
+            CatalogInstall.Builder batch = CatalogInstall.newBuilder();
+            for (int bytes = 0; next < lacking.size() && bytes < Segment.BATCH_BYTES; next++) {
+                batch.addSegments(lacking.get(next).toWire());
+                bytes += lacking.get(next).entries().getSerializedSize();
+            }
+            installUntilCertain(group, batch.build(), deadline);
+        }
+    }
+
+    /** Returns false if one of the command's conditions did not hold. */
+    boolean install(Recipient group, CatalogInstall command, Deadline deadline) throws NotApplied, OutcomeUnknown {
+        return CatalogMachine.parse(
+                        BoolValue.parser(), groups.propose(group, CatalogMachine.ID, command.toByteString(), deadline))
+                .getValue();
+    }
+
+    /** Makes the call to all these groups at once. A group that fails gives no answer. */
+    static <T> Poll<Recipient, T> poll(Collection<? extends Recipient> groups, GroupCall<T> call) {
+        return Poll.of(List.<Recipient>copyOf(groups), group -> {
+            try {
+                return call.to(group);
+            } catch (GroupFailure e) {
+                throw new CallFailed.NoReply(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private void installUntilCertain(Recipient group, CatalogInstall command, Deadline deadline) throws NotApplied {
+        while (true) {
+            try {
+                install(group, command, deadline);
+                return;
+            } catch (OutcomeUnknown e) {
+                if (deadline.hasPassed()) {
+                    throw new NotApplied(group + " did not confirm a copy in time: " + e.getMessage());
+                }
+            }
+        }
+    }
+
+    private CatalogState query(Recipient group, List<Integer> wanted, Deadline deadline) throws NotApplied {
+        CatalogQuery query = CatalogQuery.newBuilder().addAllWanted(wanted).build();
+        return CatalogMachine.parse(
+                CatalogState.parser(), groups.query(group, CatalogMachine.ID, query.toByteString(), deadline));
+    }
+}

@@ -1,0 +1,42 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.store.wire.CatalogEntries;
+import dev.driftwood.store.wire.CatalogSegment;
+
+/**
+ * The entries whose names hash to one of a fixed number of parts. A segment is the unit of replication: it is always
+ * sent whole, and the higher revision wins. So there is no log of changes to trim, and a removal leaves no tombstone.
+ */
+record Segment(int number, long revision, CatalogEntries entries) {
+    static final int COUNT = 64;
+    /** With {@link #COUNT}, this bounds the catalog at 8 MiB, which is about 40,000 typical entries. */
+    static final int MAX_BYTES = 128 << 10;
+    /** The most that one command or reply carries, besides its last segment. */
+    static final int BATCH_BYTES = 512 << 10;
+
+    static Segment empty(int number) {
+        return new Segment(number, 0, CatalogEntries.getDefaultInstance());
+    }
+
+    /** The language fixes how a string's hash code is computed, so every node and every release agrees on this. */
+    static int numberFor(String key) {
+        return Math.floorMod(key.hashCode(), COUNT);
+    }
+
+    static Segment of(CatalogSegment wire) {
+        try {
+            return new Segment(wire.getNumber(), wire.getRevision(), CatalogEntries.parseFrom(wire.getEntries()));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("segment " + wire.getNumber() + " of the catalog is malformed", e);
+        }
+    }
+
+    CatalogSegment toWire() {
+        return CatalogSegment.newBuilder()
+                .setNumber(number)
+                .setRevision(revision)
+                .setEntries(entries.toByteString())
+                .build();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.MessageLite;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.wire.CatalogState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** An immutable copy of the catalog. Each segment in it was committed, though not necessarily at the same moment. */
+public final class Snapshot {
+    static final Snapshot EMPTY = new Snapshot(
+            IntStream.range(0, Segment.COUNT).mapToObj(Segment::empty).toList());
+
+    private final List<Segment> segments;
+
+    private Snapshot(List<Segment> segments) {
+        this.segments = segments;
+    }
+
+    public <T extends MessageLite> Optional<Entry<T>> get(Section<T> section, String name) {
+        String key = section.keyOf(name);
+        return Optional.ofNullable(segment(Segment.numberFor(key))
+                        .entries()
+                        .getEntriesMap()
+                        .get(key))
+                .map(stored -> section.decode(name, stored));
+    }
+
+    /** The section's entries in the order of their names. */
+    public <T extends MessageLite> List<Entry<T>> list(Section<T> section) {
+        String prefix = section.keyOf("");
+        return segments.stream()
+                .flatMap(segment -> segment.entries().getEntriesMap().entrySet().stream())
+                .filter(stored -> stored.getKey().startsWith(prefix))
+                .map(stored -> section.decode(stored.getKey().substring(prefix.length()), stored.getValue()))
+                .sorted(Comparator.comparing(Entry::name))
+                .toList();
+    }
+
+    Segment segment(int number) {
+        return segments.get(number);
+    }
+
+    long bytes() {
+        return segments.stream()
+                .mapToLong(segment -> segment.entries().getSerializedSize())
+                .sum();
+    }
+
+    /** This snapshot with those of the given segments that are newer than its own. */
+    Snapshot merge(List<Segment> offered) {
+        var merged = new ArrayList<>(segments);
+        for (Segment segment : offered) {
+            if (segment.revision() > merged.get(segment.number()).revision()) {
+                merged.set(segment.number(), segment);
+            }
+        }
+        return new Snapshot(List.copyOf(merged));
+    }
+
+    /** The segments that a group in this state lacks. */
+    List<Segment> newerThan(CatalogState state) {
+        return segments.stream()
+                .filter(segment -> segment.revision() > state.getRevisions(segment.number()))
+                .toList();
+    }
+
+    /** The numbers of the segments for which a group in this state has something newer. */
+    List<Integer> olderThan(CatalogState state) {
+        return segments.stream()
+                .filter(segment -> segment.revision() < state.getRevisions(segment.number()))
+                .map(Segment::number)
+                .toList();
+    }
+}

@@ -1,0 +1,109 @@
+package dev.driftwood.store.catalog;
+
+import com.google.protobuf.MessageLite;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.CatalogEntries;
+import dev.driftwood.store.wire.CatalogEntry;
+import dev.driftwood.store.wire.CatalogInstall;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Reads and writes of the catalog that take effect together, and only if nothing that was read has changed meanwhile.
+ * Reads do not see the transaction's own writes. It belongs to one thread.
+ */
+public final class Transaction {
+    /** It keeps the command that commits a transaction within the size that a group accepts. */
+    private static final int MAX_SEGMENTS_WRITTEN = Segment.BATCH_BYTES / Segment.MAX_BYTES;
+
+    private final Snapshot base;
+    private final long leastNewRevision;
+    private final Instant now;
+    private final Map<Integer, Long> expectedRevisions = new HashMap<>();
+    private final Map<Integer, CatalogEntries.Builder> written = new TreeMap<>();
+
+    Transaction(Snapshot base, long leastNewRevision, Instant now) {
+        this.base = base;
+        this.leastNewRevision = leastNewRevision;
+        this.now = now;
+    }
+
+    public <T extends MessageLite> Optional<Entry<T>> get(Section<T> section, String name) {
+        dependOn(Segment.numberFor(section.keyOf(name)));
+        return base.get(section, name);
+    }
+
+    /** A transaction that lists a section conflicts with every other change. */
+    public <T extends MessageLite> List<Entry<T>> list(Section<T> section) {
+        IntStream.range(0, Segment.COUNT).forEach(this::dependOn);
+        return base.list(section);
+    }
+
+    /** Returns the entry's new revision. */
+    public <T extends MessageLite> long put(Section<T> section, String name, T value) {
+        String key = section.keyOf(name);
+        long revision = nextRevision(Segment.numberFor(key));
+        edit(key)
+                .putEntries(
+                        key,
+                        CatalogEntry.newBuilder()
+                                .setValue(value.toByteString())
+                                .setRevision(revision)
+                                .setModifiedMillis(now.toEpochMilli())
+                                .build());
+        return revision;
+    }
+
+    /** Returns whether there was such an entry. */
+    public <T extends MessageLite> boolean remove(Section<T> section, String name) {
+        boolean exists = get(section, name).isPresent();
+        if (exists) {
+            edit(section.keyOf(name)).removeEntries(section.keyOf(name));
+        }
+        return exists;
+    }
+
+    /** Entries may always be removed or made smaller, so a full catalog can be emptied. */
+    List<Segment> changedSegments() {
+        var changed = new ArrayList<Segment>();
+        written.forEach((number, entries) -> changed.add(new Segment(number, nextRevision(number), entries.build())));
+        for (Segment segment : changed) {
+            int before = base.segment(segment.number()).entries().getSerializedSize();
+            if (segment.entries().getSerializedSize() > Math.max(Segment.MAX_BYTES, before)) {
+                throw new StoreException.DiskFull("the catalog is full: delete some functions, keys or buckets");
+            }
+        }
+        return changed;
+    }
+
+    CatalogInstall commandFor(List<Segment> changed) {
+        return CatalogInstall.newBuilder()
+                .addAllSegments(changed.stream().map(Segment::toWire).toList())
+                .putAllExpectedRevisions(expectedRevisions)
+                .build();
+    }
+
+    private CatalogEntries.Builder edit(String key) {
+        int number = Segment.numberFor(key);
+        dependOn(number);
+        if (!written.containsKey(number) && written.size() == MAX_SEGMENTS_WRITTEN) {
+            throw new IllegalStateException("a transaction may write " + MAX_SEGMENTS_WRITTEN + " entries");
+        }
+        return written.computeIfAbsent(number, _ -> base.segment(number).entries().toBuilder());
+    }
+
+    private void dependOn(int number) {
+        expectedRevisions.put(number, base.segment(number).revision());
+    }
+
+    private long nextRevision(int number) {
+        return Math.max(base.segment(number).revision() + 1, leastNewRevision);
+    }
+}

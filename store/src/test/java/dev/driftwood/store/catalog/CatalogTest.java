@@ -1,0 +1,305 @@
+package dev.driftwood.store.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int64Value;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.store.object.StoreException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+    private static final Section<Int64Value> NUMBERS = new Section<>("numbers", Int64Value.parser());
+    private static final Section<BytesValue> BLOBS = new Section<>("blobs", BytesValue.parser());
+    private static final List<Recipient> MIRRORS = List.copyOf(Quorums.MIRRORS);
+
+    private final Map<Recipient, MemoryTable> tables = new HashMap<>();
+    private final AtomicLong nanos = new AtomicLong();
+    private volatile long logIndex;
+
+    /** A node, whose calls reach only the groups that the test allows. Sleeping moves every node's clock. */
+    private final class Node implements GroupCalls, LeaseClock {
+        final Catalog catalog = new Catalog(this, this, InstantSource.system());
+        final AtomicBoolean losesNextReply = new AtomicBoolean();
+        volatile Set<Recipient> reachable = Set.copyOf(Quorums.ALL);
+
+        Node reaching(Collection<Recipient> groups) {
+            reachable = Set.copyOf(groups);
+            return this;
+        }
+
+        long put(String name, long value) {
+            return catalog.change(patiently(), transaction -> transaction.put(NUMBERS, name, Int64Value.of(value)));
+        }
+
+        Optional<Long> get(String name, Deadline deadline) {
+            return catalog.get(NUMBERS, name, deadline)
+                    .map(entry -> entry.value().getValue());
+        }
+
+        @Override
+        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
+                throws NotApplied, OutcomeUnknown {
+            synchronized (tables) {
+                ByteString result = new CatalogMachine().apply(command, tableOf(to), context());
+                if (losesNextReply.getAndSet(false)) {
+                    throw new OutcomeUnknown("the reply was lost");
+                }
+                return result;
+            }
+        }
+
+        @Override
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline)
+                throws NotApplied {
+            synchronized (tables) {
+                return new CatalogMachine().query(query, tableOf(to), context());
+            }
+        }
+
+        @Override
+        public long nanos() {
+            return nanos.get();
+        }
+
+        @Override
+        public void sleep(Duration time) {
+            nanos.addAndGet(time.toNanos());
+        }
+
+        private MemoryTable tableOf(Recipient group) throws NotApplied {
+            if (!reachable.contains(group)) {
+                throw new NotApplied("it has no majority");
+            }
+            return tables.computeIfAbsent(group, _ -> new MemoryTable());
+        }
+
+        private Context context() {
+            return new Context(GroupId.MAP, logIndex, Roster.UNKNOWN, HashRange.ALL);
+        }
+    }
+
+    @Test
+    void whileItsLeaseLastsANodeAnswersFromMemoryButFindsANewNameAtOnce() {
+        Node writer = new Node();
+        Node reader = new Node();
+        writer.put("old", 1);
+        assertThat(reader.get("old", patiently())).hasValue(1L);
+
+        reader.reaching(List.of());
+        assertThat(reader.get("old", briefly())).hasValue(1L);
+
+        writer.put("new", 2);
+        assertThat(reader.reaching(Quorums.ALL).get("new", patiently())).hasValue(2L);
+    }
+
+    @Test
+    void aNodeThatIsCutOffStopsUsingAnEntryBeforeItsRemovalReturns() {
+        Node writer = new Node();
+        Node cutOff = new Node();
+        writer.put("key", 1);
+        assertThat(cutOff.get("key", patiently())).isPresent();
+        cutOff.reaching(List.of());
+
+        assertThat(writer.catalog.remove(NUMBERS, "key", patiently())).isTrue();
+
+        assertThatThrownBy(() -> cutOff.get("key", briefly())).isInstanceOf(StoreException.Unavailable.class);
+        assertThat(cutOff.catalog.getOrLastKnown(NUMBERS, "key", briefly())).isPresent();
+    }
+
+    @Test
+    void withoutThePrimaryANewNodeLearnsAChangeFromTheOneMirrorThatItsQuorumSharesWithTheWriters() {
+        new Node().put("key", 1);
+        awaitMirrors(1);
+        int missed = MIRRORS.size() - Quorums.MIRRORS_TO_WRITE;
+        new Node()
+                .reaching(withPrimary(MIRRORS.subList(missed, MIRRORS.size())))
+                .put("key", 2);
+
+        assertThat(new Node().reaching(MIRRORS.subList(0, missed + 1)).get("key", patiently()))
+                .hasValue(2L);
+        assertThatThrownBy(() -> new Node().reaching(MIRRORS.subList(0, missed)).get("key", briefly()))
+                .isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    void aChangeSaysWhetherItMayHaveTakenEffect() {
+        assertThatThrownBy(() -> new Node().reaching(MIRRORS).put("key", 1))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(new Node().get("key", patiently())).isEmpty();
+
+        Node tooFew = new Node().reaching(withPrimary(MIRRORS.subList(0, Quorums.MIRRORS_TO_WRITE - 1)));
+        assertThatThrownBy(() -> tooFew.put("key", 1)).isInstanceOf(StoreException.OutcomeUnknown.class);
+    }
+
+    @Test
+    void aRemovalThatWasCutShortIsPublishedByItsRepeat() {
+        new Node().put("key", 1);
+        awaitMirrors(1);
+        assertThatThrownBy(() ->
+                        new Node().reaching(withPrimary(List.of())).catalog.remove(NUMBERS, "key", patiently()))
+                .isInstanceOf(StoreException.OutcomeUnknown.class);
+
+        assertThat(new Node().catalog.remove(NUMBERS, "key", patiently())).isFalse();
+
+        assertThat(new Node().reaching(MIRRORS).get("key", patiently())).isEmpty();
+    }
+
+    @Test
+    void aRemovalWhoseReplyIsLostStillReportsThatTheEntryExisted() {
+        new Node().put("key", 1);
+        Node remover = new Node();
+        remover.losesNextReply.set(true);
+
+        assertThat(remover.catalog.remove(NUMBERS, "key", patiently())).isTrue();
+    }
+
+    @Test
+    void concurrentTransactionsLoseNoUpdate() throws InterruptedException {
+        List<Thread> threads = IntStream.range(0, 8)
+                .mapToObj(_ -> new Node())
+                .map(node -> Thread.startVirtualThread(() ->
+                        IntStream.range(0, 10).forEach(_ -> node.catalog.change(patiently(), CatalogTest::increment))))
+                .toList();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        assertThat(new Node().get("count", patiently())).hasValue(80L);
+    }
+
+    @Test
+    void aFullCatalogRefusesMoreButCanBeCopiedAndEmptied() {
+        Node writer = new Node();
+        var blob = BytesValue.of(ByteString.copyFrom(new byte[30 << 10]));
+        var stored = new AtomicInteger();
+        assertThatThrownBy(() -> {
+                    while (stored.get() < 1000) {
+                        writer.catalog.change(patiently(), transaction -> transaction.put(BLOBS, "b" + stored, blob));
+                        stored.incrementAndGet();
+                    }
+                })
+                .hasMessageContaining("the catalog is full");
+
+        assertThat(stored.get() * blob.getSerializedSize()).isGreaterThan(2 * Segment.BATCH_BYTES);
+        assertThat(new Node().reaching(MIRRORS).catalog.latest(patiently()).list(BLOBS))
+                .hasSize(stored.get());
+        assertThat(writer.catalog.remove(BLOBS, "b0", patiently())).isTrue();
+    }
+
+    @Test
+    void aPrimaryThatWasRevivedGetsBackWhatANodeRemembersAndUsesNoRevisionTwice() {
+        Node survivor = new Node();
+        long before = survivor.put("key", 1);
+        synchronized (tables) {
+            tables.remove(Quorums.PRIMARY);
+        }
+        logIndex = new Era(1).firstIndex();
+
+        survivor.put("other", 2);
+        Node newcomer = new Node().reaching(withPrimary(List.of()));
+
+        assertThat(newcomer.get("key", patiently())).hasValue(1L);
+        assertThat(survivor.put("key", 3)).isGreaterThanOrEqualTo(logIndex).isGreaterThan(before);
+    }
+
+    @Test
+    void whateverEachNodeCanReachNoneReadsAValueOlderThanAChangeThatHasReturned() {
+        var random = new Random(17);
+        var nodes = new ArrayList<>(List.of(new Node(), new Node(), new Node()));
+        long confirmed = 0;
+        int answers = 0;
+        for (long step = 1; step <= 3000; step++) {
+            int chosen = random.nextInt(nodes.size());
+            Node node = nodes.get(chosen);
+            try {
+                switch (random.nextInt(8)) {
+                    case 0 -> nodes.set(chosen, new Node());
+                    case 1 -> node.sleep(Duration.ofMillis(random.nextInt(1500)));
+                    case 2, 3 -> {
+                        node.reaching(withPrimary(someMirrors(random, 12, 20))).put("key", step);
+                        node.catalog.awaitOldLeases();
+                        confirmed = step;
+                    }
+                    default -> {
+                        node.reaching(someMirrors(random, 5, 10));
+                        long value = node.get("key", Deadline.after(Duration.ofMillis(5)))
+                                .orElse(0L);
+                        assertThat(value).as("at step %d", step).isGreaterThanOrEqualTo(confirmed);
+                        answers++;
+                    }
+                }
+            } catch (StoreException _) {
+                // Too little was reachable.
+            }
+        }
+        assertThat(confirmed).isPositive();
+        assertThat(answers).isPositive();
+    }
+
+    private static long increment(Transaction transaction) {
+        long count = transaction
+                .get(NUMBERS, "count")
+                .map(entry -> entry.value().getValue())
+                .orElse(0L);
+        return transaction.put(NUMBERS, "count", Int64Value.of(count + 1));
+    }
+
+    /** A change returns once enough mirrors have it, so this waits for the rest. */
+    private void awaitMirrors(long revision) {
+        var replication = new Replication(new Node());
+        patiently()
+                .await(() -> Replication.poll(MIRRORS, mirror -> replication.revisionsAt(mirror, patiently()))
+                        .await(_ -> false, patiently())
+                        .values()
+                        .stream()
+                        .allMatch(state -> state.getRevisionsList().contains(revision)));
+    }
+
+    private static List<Recipient> someMirrors(Random random, int atLeast, int atMost) {
+        var shuffled = new ArrayList<>(MIRRORS);
+        Collections.shuffle(shuffled, random);
+        return shuffled.subList(0, random.nextInt(atLeast, atMost + 1));
+    }
+
+    private static List<Recipient> withPrimary(List<Recipient> mirrors) {
+        var groups = new ArrayList<>(mirrors);
+        groups.add(Quorums.PRIMARY);
+        return groups;
+    }
+
+    private static Deadline patiently() {
+        return Deadline.after(Duration.ofSeconds(30));
+    }
+
+    private static Deadline briefly() {
+        return Deadline.after(Duration.ofMillis(100));
+    }
+}
