@@ -67,7 +67,7 @@ public final class Exchange {
         } else {
             var responseBody = new ResponseBody(outbox, () -> commit(response), length);
             response.body().writer().write(responseBody);
-            complete = responseBody.isComplete();
+            complete = responseBody.finish();
         }
     }
 
@@ -82,7 +82,14 @@ public final class Exchange {
         status = response.status();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();
         HttpHeaders headers = response.headers().set("Date", HttpDates.format(Instant.now()));
-        if (status != HttpResponseStatus.NOT_MODIFIED.code()) {
+        if (response.body().length() == Response.UNKNOWN_LENGTH) {
+            if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+                headers.set("Transfer-Encoding", "chunked");
+            } else {
+                // HTTP/1.0 has no chunks, so there the body ends with the connection.
+                keepAlive = false;
+            }
+        } else if (status != HttpResponseStatus.NOT_MODIFIED.code()) {
             headers.set("Content-Length", response.body().length());
         }
         if (!keepAlive || !head.protocolVersion().isKeepAliveDefault()) {

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** A status and headers, and a body. */
 public final class Response {
+    /** The length of a body that ends when its writer returns. It is sent in chunks. */
+    public static final long UNKNOWN_LENGTH = -1;
+
     private final int status;
     private final HttpHeaders headers =
             DefaultHttpHeadersFactory.headersFactory().newHeaders();

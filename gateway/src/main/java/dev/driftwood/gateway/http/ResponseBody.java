@@ -18,6 +18,7 @@ public final class ResponseBody {
     private final Supplier<HttpResponse> head;
     private final long length;
     private long sent;
+    private boolean hasBegunChunks;
 
     ResponseBody(Outbox outbox, Supplier<HttpResponse> head, long length) {
         this.outbox = outbox;
@@ -26,7 +27,9 @@ public final class ResponseBody {
     }
 
     public void write(ByteBuffer bytes) throws IOException {
-        if (sent > 0 && bytes.remaining() < length - sent) {
+        if (length == Response.UNKNOWN_LENGTH) {
+            sendChunk(bytes);
+        } else if (sent > 0 && bytes.remaining() < length - sent) {
             sent += bytes.remaining();
             outbox.sendAsTheyAre(bytes.duplicate());
         } else {
@@ -44,8 +47,28 @@ public final class ResponseBody {
         }
     }
 
-    boolean isComplete() {
+    /** Follows the writer's last piece, and returns whether the body is complete. */
+    boolean finish() throws IOException {
+        if (length != Response.UNKNOWN_LENGTH) {
+            return isComplete();
+        }
+        sendChunk(ByteBuffer.allocate(0));
+        outbox.send(LastHttpContent.EMPTY_LAST_CONTENT);
+        return true;
+    }
+
+    private boolean isComplete() {
         return sent == length;
+    }
+
+    private void sendChunk(ByteBuffer bytes) throws IOException {
+        if (!hasBegunChunks) {
+            hasBegunChunks = true;
+            outbox.send(head.get());
+        }
+        if (bytes.hasRemaining()) {
+            outbox.send(Unpooled.wrappedBuffer(bytes));
+        }
     }
 
     private void send(Object piece, long bytes) throws IOException {
