@@ -13,8 +13,8 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
+import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
-import dev.driftwood.invocation.function.Modules;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.Homes;
@@ -85,8 +85,7 @@ public final class InvocationService implements AutoCloseable {
     private final Demand demand = new Demand(System::nanoTime);
     private final Lodgings lodgings;
     private final ChosenPolicy placement;
-    private final Modules modules;
-    private final Functions functions;
+    private final FunctionService functions;
     private final Invocations invocations;
     private final Reports reports;
     private final Admission admission;
@@ -120,19 +119,19 @@ public final class InvocationService implements AutoCloseable {
         placement = new ChosenPolicy(settings.placement(), quotes, demand);
         var handler = new EffectHandler(placement, shipping, workers, store, new Steps(homes, claims, closing), reuse);
 
-        modules = new Modules(cluster.store(), settings.engine(), settings.cores());
-        functions = new Functions(cluster.store(), modules);
+        functions = new FunctionService(settings, cluster, homes, habits::retainOnly, metrics);
         reports = new Reports(transport, cluster.maps(), claims);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,
-                modules,
+                functions.modules(),
                 lodgings,
                 admission,
                 reuse,
                 reports,
                 endings::announce);
-        invocations = new Invocations(transport.self(), functions, homes, breaker, host, claims, endings, memory);
+        invocations =
+                new Invocations(transport.self(), functions.functions(), homes, breaker, host, claims, endings, memory);
         localHomes = new LocalHomes(
                 cluster.groups(),
                 transport,
@@ -156,7 +155,7 @@ public final class InvocationService implements AutoCloseable {
     }
 
     public Functions functions() {
-        return functions;
+        return functions.functions();
     }
 
     /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be replayed. */
@@ -224,7 +223,7 @@ public final class InvocationService implements AutoCloseable {
     public void close() {
         ticker.close();
         reports.cancelAll();
-        modules.close();
+        functions.close();
         lodgings.close();
     }
 }

@@ -100,15 +100,12 @@ public final class Invocations {
             return new InvocationReply.Refused(
                     Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
         }
+        Deadline acceptBy = Deadline.after(Functions.TIME_TO_ACCEPT);
         Optional<Code> code;
         try {
             code = functions.resolve(request.function());
         } catch (StoreException e) {
             return new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
-        }
-        if (code.isEmpty()) {
-            return new InvocationReply.Refused(
-                    Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first");
         }
         Optional<Budget.Lease> lease = memory.tryTake(
                 WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length());
@@ -116,7 +113,7 @@ public final class Invocations {
             return overloaded();
         }
         try (var _ = lease.get()) {
-            return send(describe(request, code.get()), wait);
+            return code.isPresent() ? send(describe(request, code.get()), acceptBy, wait) : joinEarlierSend(request);
         } catch (HomeUnreachable e) {
             var _ = breaker.probe(home);
             String why = String.valueOf(e.getMessage());
@@ -131,12 +128,22 @@ public final class Invocations {
         return homes.find(id).map(InvocationRecord::of);
     }
 
-    private InvocationReply send(Request request, Duration wait) throws HomeUnreachable {
+    /** A function may have been deleted since this id was accepted, and a resend must still get its answer. */
+    private InvocationReply joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
+        var digest = Digests.ofRequest(request.function(), request.arguments());
+        return homes.find(request.id())
+                .filter(entry -> entry.getRequestDigest().equals(digest))
+                .<InvocationReply>map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)))
+                .orElseGet(() -> new InvocationReply.Refused(
+                        Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first"));
+    }
+
+    private InvocationReply send(Request request, Deadline acceptBy, Duration wait) throws HomeUnreachable {
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
         if (!(knownObstacle.isPresent() ? host.admitQuestion() : host.admit(request))) {
             return overloaded();
         }
-        var send = new Send(homes, request);
+        var send = new Send(homes, request, acceptBy::hasPassed);
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             if (knownObstacle.isPresent()) {

@@ -9,16 +9,21 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.AcceptedInputs;
+import dev.driftwood.invocation.function.Deployment;
+import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionVersion;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.function.Progress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Deploys and lists functions. A deployment's limits and grants are query parameters, named as its reply names them. */
+/** Deploys, lists and deletes functions. A deployment's limits and grants are query parameters, named as its reply names them. */
 public record FunctionEndpoints(Functions functions) {
     private static final String MEMORY = "memory_bytes";
     private static final String CPU = "cpu_ms";
@@ -27,7 +32,14 @@ public record FunctionEndpoints(Functions functions) {
     private static final String EFFECTS = "effects";
 
     record Description(
-            String name, long version, String sha256, String deployed, Map<String, Long> limits, Grants grants) {
+            String name,
+            long version,
+            String sha256,
+            String deployed,
+            Map<String, Long> limits,
+            Grants grants,
+            EngineChoice engine,
+            @Nullable String compileError) {
         static Description of(FunctionVersion function) {
             return new Description(
                     function.name(),
@@ -35,7 +47,9 @@ public record FunctionEndpoints(Functions functions) {
                     function.sha256(),
                     function.deployed().toString(),
                     byName(function.limits()),
-                    function.grants());
+                    function.grants(),
+                    function.engine(),
+                    function.compileError().orElse(null));
         }
     }
 
@@ -45,28 +59,54 @@ public record FunctionEndpoints(Functions functions) {
                         .accepting(AcceptedInputs.NONE
                                 .withParameters(MEMORY, CPU, OUTPUT, WRITTEN, EFFECTS, "read...", "write...")
                                 .withBody()),
+                Endpoint.of("delete_function", "DELETE", "/v1/functions/{name}", call -> delete(call.variable())),
                 Endpoint.of("find_function", "GET", "/v1/functions/{name}", call -> find(call.variable()))
                         .openTo(Audience.INVOKERS),
                 Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list())
                         .openTo(Audience.MONITORS));
     }
 
+    /** The deployment goes on whether or not its client stays to hear the end. */
     private Response deploy(Endpoint.Call call) throws IOException {
+        Deployment deployment = begin(call);
+        return DeploymentStream.isWantedBy(call.request())
+                ? DeploymentStream.of(progress -> complete(deployment, progress))
+                : Json.response(200, complete(deployment, _ -> {}));
+    }
+
+    /** The body's memory is given back before the wait for the compiler. */
+    private Deployment begin(Endpoint.Call call) throws IOException {
         Limits limits = limitsIn(call.request().target());
         Grants grants = grantsIn(call.request().target());
         try (var _ = call.admission().admitBody(call.request(), Functions.MAX_MODULE_BYTES, 2)) {
             byte[] wasm = call.request().readBody(Functions.MAX_MODULE_BYTES);
-            return Json.response(200, Description.of(functions.deploy(call.variable(), wasm, limits, grants)));
+            return functions.beginDeployment(call.variable(), wasm, limits, grants);
         } catch (InvalidModuleException e) {
             throw ErrorCode.INVALID_FUNCTION.because(String.valueOf(e.getMessage()));
         }
     }
 
+    private static Description complete(Deployment deployment, Consumer<Progress> progress) throws RequestFailure {
+        try {
+            return Description.of(deployment.complete(progress));
+        } catch (Deployment.Overtaken e) {
+            throw ErrorCode.DEPLOYMENT_OVERTAKEN.because(e.getMessage() + ".");
+        }
+    }
+
+    private Response delete(String name) throws RequestFailure {
+        if (!functions.delete(name)) {
+            throw noSuchFunction(name);
+        }
+        return Json.response(200, Map.of("deleted", name));
+    }
+
     private Response find(String name) throws RequestFailure {
-        FunctionVersion function = functions
-                .find(name)
-                .orElseThrow(() -> ErrorCode.NO_SUCH_FUNCTION.because("No function is named '" + name + "'."));
-        return Json.response(200, Description.of(function));
+        return Json.response(200, Description.of(functions.find(name).orElseThrow(() -> noSuchFunction(name))));
+    }
+
+    private static RequestFailure noSuchFunction(String name) {
+        return ErrorCode.NO_SUCH_FUNCTION.because("No function is named '" + name + "'.");
     }
 
     private Response list() {

@@ -7,6 +7,7 @@ public enum ErrorCode {
     BAD_DIGEST(400, "BadDigest"),
     BUCKET_NOT_EMPTY(409, "BucketNotEmpty"),
     CONTENT_SHA256_MISMATCH(400, "XAmzContentSHA256Mismatch"),
+    DEPLOYMENT_OVERTAKEN(409, "DeploymentOvertaken"),
     ENTITY_TOO_LARGE(400, "EntityTooLarge"),
     ENTITY_TOO_SMALL(400, "EntityTooSmall"),
     FUNCTION_FAILED(422, "FunctionFailed"),

@@ -34,6 +34,9 @@ paths:
     put:
       operationId: deploy
       summary: Deploy a wasm32-wasi module as a new version, and return once every node would invoke it
+      description: >-
+        It waits for the module to be compiled to native code, which can take minutes, and goes on if the client leaves.
+        It ends in 409 if a deployment or a deletion of the same name began later and finished first.
       parameters:
         - {name: memory_bytes, in: query, schema: {type: integer, maximum: 536870912, default: 536870912}}
         - {name: cpu_ms, in: query, schema: {type: integer, maximum: 10000, default: 10000}}
@@ -51,7 +54,25 @@ paths:
         content:
           application/wasm: {}
       responses:
-        "200": {$ref: "#/components/responses/Function"}
+        "200":
+          description: >-
+            The new version. With `Accept: application/x-ndjson`, the reply begins once the module has been prepared,
+            and has a line about every second. Only its last line says whether the deployment succeeded.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Function"}
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/DeploymentProgress"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_function
+      summary: Delete a function, and return once no node would accept it. Accepted invocations still end
+      responses:
+        "200":
+          description: It has been deleted
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [deleted], properties: {deleted: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: find_function
@@ -454,7 +475,7 @@ components:
     Function:
       type: object
       additionalProperties: false
-      required: [name, version, sha256, deployed, limits, grants]
+      required: [name, version, sha256, deployed, limits, grants, engine, compile_error]
       properties:
         name: {type: string}
         version: {type: integer, description: "Rises with each deployment, not always by one"}
@@ -468,6 +489,19 @@ components:
           type: object
           required: [read, write]
           additionalProperties: {$ref: "#/components/schemas/Prefixes"}
+        engine: {enum: [native, jvm], description: The fastest engine that it has been compiled for}
+        compile_error: {type: [string, "null"], description: Why the native compiler rejected it}
+
+    DeploymentProgress:
+      type: object
+      additionalProperties: false
+      required: [stage]
+      properties:
+        stage: {enum: [queued, compiling, no_native_code, taking_over, deployed, failed]}
+        detail: {type: string, description: "For people to read, in every line but the last"}
+        function: {$ref: "#/components/schemas/Function", description: Once it is deployed}
+        status: {type: integer, description: "If it failed, the status that a plain reply would have had"}
+        error: {$ref: "#/components/schemas/Problem"}
 
     Prefixes:
       description: "Each is `*`, `BUCKET`, or `BUCKET/` and the start of a key"

@@ -32,6 +32,7 @@ public final class Attempt {
     private History history;
     private Prefix.@Nullable Builder leading;
     private boolean reused;
+    private Optional<String> fallbackReason = Optional.empty();
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -164,6 +165,15 @@ public final class Attempt {
     /** Whether its history has every answer that it was given. */
     public boolean remembersEveryAnswer() {
         return history.isWhole();
+    }
+
+    /** Says that this node runs the function on a slower engine than it was configured to, and why. */
+    public void runsOnFallbackEngine(String reason) {
+        fallbackReason = Optional.of(reason);
+    }
+
+    Optional<String> fallbackReason() {
+        return fallbackReason;
     }
 
     History history() {

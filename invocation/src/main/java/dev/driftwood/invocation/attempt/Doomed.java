@@ -28,6 +28,19 @@ final class Doomed extends Exception {
                 : diverged();
     }
 
+    static boolean ranOutOfCpu(Outcome outcome) {
+        return outcome instanceof Outcome.Failed failed && failed.code().equals(Outcome.Failed.CPU_LIMIT);
+    }
+
+    /** As native code the function might have finished in time, so it is not blamed. */
+    static Doomed slowEngine(String fallbackReason) {
+        return of(
+                "slow_engine",
+                "it reached its CPU limit on the JVM engine, which ran it in place of native code because "
+                        + fallbackReason,
+                false);
+    }
+
     static Doomed versionGone(StoreException.VersionGone gone) {
         return of("version_gone", "the function cannot carry on, because " + gone.getMessage(), false);
     }

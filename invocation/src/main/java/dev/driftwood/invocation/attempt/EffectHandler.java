@@ -144,6 +144,9 @@ public record EffectHandler(
     }
 
     private Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, Superseded, HomeUnreachable {
+        if (Doomed.ranOutOfCpu(outcome) && attempt.fallbackReason().isPresent()) {
+            throw Doomed.slowEngine(attempt.fallbackReason().get());
+        }
         if (attempt.history().isReplaying()) {
             throw Doomed.endedEarly(outcome);
         }

@@ -1,61 +1,64 @@
 package dev.driftwood.invocation.function;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.TrustedLookUps;
+import dev.driftwood.cluster.Hashing;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.prepare.Preparation;
+import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.store.ObjectStore;
-import dev.driftwood.store.object.Condition;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
-import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.invocation.wire.FunctionRecord;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.invocation.wire.StoredCode;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
- * The names of functions. The system object {@code functions/NAME} says, in its metadata, which code the name means,
- * and its version is the function's version. Methods throw a {@link StoreException} if the store cannot be reached.
- *
- * <p>Every invocation needs that look-up, so it is one of the {@link TrustedLookUps}: no shard sees one for each
- * invocation, and yet no node starts the old version after a deployment has returned.
+ * Deploys, finds and deletes functions. Their names are in the {@link Catalog}, so resolving one costs no message and needs
+ * no particular shard. Methods throw a {@link StoreException} if too little of the cluster can be reached.
  */
 public final class Functions {
     public static final int MAX_MODULE_BYTES = Preparation.MAX_MODULE_BYTES;
-
     /** A result is committed at its home, so it must fit in a log entry even if each byte of it decodes to three. */
     public static final int MAX_RESULT_BYTES = 256 << 10;
 
-    private static final Duration TRUST = Duration.ofSeconds(1);
+    /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
+    public static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(15);
+
     private static final Duration PATIENCE = Duration.ofSeconds(3);
-    private static final Duration DEPLOY_PATIENCE = Duration.ofSeconds(8);
+    private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
-    private static final String PREFIX = "functions/";
 
-    private final ObjectStore store;
-    private final Modules modules;
-    private final TrustedLookUps<Code> recent =
-            new TrustedLookUps<>(TRUST, name -> open(name).map(Functions::codeOf));
+    private final Catalog catalog;
+    private final CodeStore codeStore;
+    private final NativeBuilds nativeBuilds;
+    private final CodeThreads preparers;
+    private final FunctionRuntime runtime = new FunctionRuntime();
 
-    public Functions(ObjectStore store, Modules modules) {
-        this.store = store;
-        this.modules = modules;
+    Functions(Catalog catalog, CodeStore codeStore, NativeBuilds nativeBuilds, CodeThreads preparers) {
+        this.catalog = catalog;
+        this.codeStore = codeStore;
+        this.nativeBuilds = nativeBuilds;
+        this.preparers = preparers;
     }
 
-    /** Makes the module the name's newest version, and returns once every node would invoke that one. */
-    public FunctionVersion deploy(String name, byte[] wasm, Limits limits, Grants grants)
+    /** Numbers a new version, and checks, prepares and saves its module. The name keeps its meaning for now. */
+    public Deployment beginDeployment(String name, byte[] wasm, Limits limits, Grants grants)
             throws InvalidModuleException {
         if (!NAME.matcher(name).matches()) {
             throw new InvalidModuleException("a function's name is 1 to 128 letters, digits, dots, dashes and"
@@ -65,67 +68,76 @@ public final class Functions {
             throw new InvalidModuleException(
                     "a function may print at most " + MAX_RESULT_BYTES + " bytes; write anything larger to an object");
         }
-        Code code = grants.applyTo(modules.publish(wasm)
+        Deadline deadline = Deadline.after(Deployment.TIME_LIMIT);
+        long version = changeBeforeTakeover(FunctionCatalog::nextVersion);
+        byte[] prepared = preparers.call(() -> prepare(wasm));
+        String hash = sha256(prepared);
+        Code code = grants.applyTo(Code.newBuilder()
                 .setFunction(name)
+                .setVersion(version)
+                .setHash(hash)
                 .setLimits(allowance(limits))
                 .build());
-        String sha256 = Modules.sha256(wasm);
-        var metadata = new Metadata(
-                Metadata.NONE.contentType(),
-                Map.of("code", Base64.getEncoder().encodeToString(code.toByteArray()), "sha256", sha256));
-
-        WriteResult result = point(name, metadata, Condition.ABSENT);
-        if (!(result instanceof WriteResult.Written)) {
-            result = point(name, metadata, Condition.ALWAYS);
-            recent.outwait();
+        FunctionRecord record = FunctionRecord.newBuilder()
+                .setVersion(version)
+                .setCode(code)
+                .setSha256(sha256(wasm))
+                .build();
+        ModuleRecord module = changeBeforeTakeover(transaction -> register(transaction, hash, version));
+        var deployment = new Deployment(catalog, nativeBuilds, record, module.getId(), deadline);
+        try {
+            if (!module.hasPortable()) {
+                save(hash, module.getId(), prepared);
+            }
+        } catch (StoreException e) {
+            deployment.abandon();
+            throw e;
         }
-        return new FunctionVersion(
-                name, ((WriteResult.Written) result).version(), sha256, limits, grants, Instant.now());
+        return deployment;
     }
 
-    private WriteResult point(String name, Metadata metadata, Condition condition) {
-        var put = new Mutation.Put(ObjectName.system(PREFIX + name), ByteString.EMPTY, metadata, condition);
-        return store.write(put, Deadline.after(DEPLOY_PATIENCE));
+    /**
+     * Returns once no node would accept a new invocation of the name, and says whether it existed. Deployments of it that
+     * are under way will not take over. Invocations that were accepted still end, and the code is collected after that.
+     */
+    public boolean delete(String name) {
+        if (!NAME.matcher(name).matches()) {
+            return false;
+        }
+        var existed = new AtomicBoolean();
+        catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
+            long version = FunctionCatalog.nextVersion(transaction);
+            existed.compareAndSet(false, live(transaction.get(FUNCTIONS, name)).isPresent());
+            FunctionCatalog.point(
+                    transaction,
+                    name,
+                    FunctionRecord.newBuilder().setVersion(version).build());
+            return version;
+        });
+        catalog.awaitOldLeases();
+        return existed.get();
     }
 
     public Optional<FunctionVersion> find(String name) {
-        return open(name).map(Functions::describe);
+        Snapshot latest = catalog.latest(Deadline.after(PATIENCE));
+        return live(latest.get(FUNCTIONS, name)).map(record -> describe(record, latest));
     }
 
     /** The newest version of each function, by name. */
     public List<FunctionVersion> list() {
-        return store.listAll(ObjectName.SYSTEM_BUCKET, PREFIX, "", "", DEPLOY_PATIENCE)
-                .flatMap(object -> find(object.name().key().substring(PREFIX.length())).stream())
+        Snapshot latest = catalog.latest(Deadline.after(PATIENCE));
+        return latest.list(FUNCTIONS).stream()
+                .map(Entry::value)
+                .filter(FunctionRecord::hasCode)
+                .map(record -> describe(record, latest))
                 .toList();
     }
 
     /** The code that a new invocation of the name should run. */
     public Optional<Code> resolve(String name) {
-        return recent.get(name);
-    }
-
-    private Optional<ObjectVersion> open(String name) {
         return NAME.matcher(name).matches()
-                ? store.open(ObjectName.system(PREFIX + name), Deadline.after(PATIENCE))
+                ? live(catalog.get(FUNCTIONS, name, Deadline.after(PATIENCE))).map(FunctionRecord::getCode)
                 : Optional.empty();
-    }
-
-    private static FunctionVersion describe(ObjectVersion pointer) {
-        Code code = codeOf(pointer);
-        String sha256 = pointer.metadata().user().getOrDefault("sha256", "");
-        return new FunctionVersion(
-                code.getFunction(), code.getVersion(), sha256, limitsOf(code), Grants.of(code), pointer.modified());
-    }
-
-    private static Code codeOf(ObjectVersion pointer) {
-        try {
-            byte[] bytes = Base64.getDecoder().decode(pointer.metadata().user().getOrDefault("code", ""));
-            return Code.parseFrom(bytes).toBuilder()
-                    .setVersion(pointer.version())
-                    .build();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException(pointer.name() + " is malformed", e);
-        }
     }
 
     public static Limits limitsOf(Code code) {
@@ -136,6 +148,63 @@ public final class Functions {
                 limits.getOutputBytes(),
                 limits.getWrittenBytes(),
                 limits.getEffects());
+    }
+
+    static FunctionVersion describe(FunctionRecord record, Snapshot catalog) {
+        Code code = record.getCode();
+        ModuleRecord module =
+                catalog.get(MODULES, code.getHash()).map(Entry::value).orElse(ModuleRecord.getDefaultInstance());
+        return new FunctionVersion(
+                code.getFunction(),
+                code.getVersion(),
+                record.getSha256(),
+                limitsOf(code),
+                Grants.of(code),
+                catalog.get(FUNCTIONS, code.getFunction()).map(Entry::modified).orElse(Instant.EPOCH),
+                module.getNativeBuildsCount() > 0 ? EngineChoice.NATIVE : EngineChoice.JVM,
+                module.getCompileErrorsMap().values().stream().findFirst());
+    }
+
+    private byte[] prepare(byte[] wasm) throws InvalidModuleException {
+        byte[] prepared = runtime.prepare(wasm);
+        // A module that does not load is refused now, and not when it is first called.
+        runtime.load(prepared).unload();
+        return prepared;
+    }
+
+    /** The record comes before the module's objects, so that the collector leaves them alone. */
+    private static ModuleRecord register(Transaction transaction, String hash, long version) {
+        ModuleRecord.Builder module = transaction
+                .get(MODULES, hash)
+                .map(known -> known.value().toBuilder())
+                .orElseGet(() -> ModuleRecord.newBuilder().setId(version));
+        // Deploying a module again gives a compiler that rejected it another try.
+        module.setAwaitedBy(Math.max(version, module.getAwaitedBy())).clearCompileErrors();
+        transaction.put(MODULES, hash, module.build());
+        return module.build();
+    }
+
+    private void save(String hash, long moduleId, byte[] prepared) {
+        StoredCode stored = codeStore.save(moduleId, prepared);
+        changeBeforeTakeover(transaction -> FunctionCatalog.edit(
+                transaction, hash, moduleId, module -> module.hasPortable() ? module : module.setPortable(stored)));
+    }
+
+    /** Whatever becomes of such a change, the deployment has had no effect that a client could see. */
+    private <R> R changeBeforeTakeover(Function<Transaction, R> body) {
+        try {
+            return catalog.change(Deadline.after(CHANGE_PATIENCE), body);
+        } catch (StoreException.OutcomeUnknown e) {
+            throw new StoreException.Unavailable(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static Optional<FunctionRecord> live(Optional<Entry<FunctionRecord>> entry) {
+        return entry.map(Entry::value).filter(FunctionRecord::hasCode);
+    }
+
+    private static String sha256(byte[] bytes) {
+        return HexFormat.of().formatHex(Hashing.SHA_256.begin().digest(bytes));
     }
 
     private static Allowance.Builder allowance(Limits limits) {

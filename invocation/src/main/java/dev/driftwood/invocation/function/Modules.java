@@ -1,160 +1,206 @@
 package dev.driftwood.invocation.function;
 
+import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Hashing;
 import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.Code;
-import dev.driftwood.store.ObjectStore;
-import dev.driftwood.store.object.Condition;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
-import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.invocation.wire.FunctionRecord;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Snapshot;
 import dev.driftwood.store.object.StoreException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HexFormat;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Callable;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Prepared modules: saved once in the store under their hash, and loaded by each node when it first needs them. */
-public final class Modules implements AutoCloseable {
+/**
+ * The modules that this node has loaded. A node that runs the native engine waits for a module's native code if there is
+ * any, however long fetching it takes. It falls back to the JVM engine only if there is none, and then asks for it.
+ */
+public final class Modules {
+    private static final Logger log = LoggerFactory.getLogger(Modules.class);
+
+    private static final String NOT_COMPILED_YET = "no node has compiled it for this node's processor";
     private static final Duration PATIENCE = Duration.ofSeconds(8);
+    /** On and off the heap together. The heap's limit is all that is known here of the process's size. */
+    private static final long MAX_LOADED_BYTES =
+            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+    /** Each module also takes several memory mappings, of which a process has a limited number. */
+    private static final int MAX_LOADED_MODULES = 512;
+    /** Of stored code, which takes about twice as much once it is loaded. The rest is for what the node is asked to run. */
+    private static final long MAX_PRELOADED_BYTES = MAX_LOADED_BYTES / 4;
 
-    /** Of prepared modules. Their compiled code takes several times as much. */
-    private static final int MAX_LOADED_BYTES = 48 << 20;
+    private static final int MAX_PRELOADED_MODULES = 16;
 
-    private static final int COMPILERS = 2;
-
-    private record Loaded(LoadedFunction function, int bytes) {}
-
-    private final ObjectStore store;
-    private final FunctionRuntime runtime = new FunctionRuntime();
-    private final Optional<NativeBuilds> nativeBuilds;
-
-    // Compiling takes seconds, and a virtual thread that did it would keep others off its carrier for that long.
-    // Deployments have threads of their own, so that they never hold up an invocation.
-    private final ExecutorService loaders = platformThreads("module-loader-");
-    private final ExecutorService preparers = platformThreads("module-preparer-");
-    private final ExecutorService fetchers = Executors.newVirtualThreadPerTaskExecutor();
-    private final AsyncCache<String, Loaded> loaded = Caffeine.newBuilder()
+    private final Catalog catalog;
+    private final CodeStore codeStore;
+    private final NativeCompiler compiler;
+    private final NativeBuilds nativeBuilds;
+    private final CodeThreads loaders;
+    private final FunctionRuntime jvmRuntime = new FunctionRuntime();
+    private final AsyncCache<String, LoadedModule> loaded = Caffeine.newBuilder()
             .maximumWeight(MAX_LOADED_BYTES)
-            .<String, Loaded>weigher((_, module) -> module.bytes())
+            .<String, LoadedModule>weigher((_, module) -> weightOf(module))
+            .removalListener(
+                    (_, module, _) -> Objects.requireNonNull(module).function().unload())
+            .executor(Thread::startVirtualThread)
             .buildAsync();
+    /** Each module is preloaded once. Only the thread that calls {@link #follow} uses this. */
+    private final Set<String> preloaded = new HashSet<>();
 
-    public Modules(ObjectStore store, EngineChoice engine, int cores) {
-        this.store = store;
-        this.nativeBuilds =
-                engine == EngineChoice.NATIVE ? Optional.of(new NativeBuilds(store, cores)) : Optional.empty();
-        nativeBuilds.ifPresent(builds -> builds.preload(loaded.asMap()::containsKey, this::keep));
-    }
-
-    /** Prepares the module, checks that it loads, and saves it. The result says where it is. */
-    Code.Builder publish(byte[] wasm) throws InvalidModuleException {
-        byte[] prepared = await(run(preparers, () -> runtime.prepare(wasm)));
-        String hash = sha256(prepared);
-        await(loaded.get(hash, (_, _) -> run(preparers, () -> compile(hash, prepared))));
-
-        ObjectName name = nameOf(hash);
-        var put = new Mutation.Put(name, UnsafeByteOperations.unsafeWrap(prepared), Metadata.NONE, Condition.ABSENT);
-        store.write(put, Deadline.after(PATIENCE));
-        ObjectVersion saved = store.open(name, Deadline.after(PATIENCE)).orElseThrow();
-        return Code.newBuilder().setHash(hash).setObjectVersion(saved.version()).setSize(saved.size());
+    Modules(
+            Catalog catalog,
+            CodeStore codeStore,
+            NativeCompiler compiler,
+            NativeBuilds nativeBuilds,
+            CodeThreads loaders) {
+        this.catalog = catalog;
+        this.codeStore = codeStore;
+        this.compiler = compiler;
+        this.nativeBuilds = nativeBuilds;
+        this.loaders = loaders;
     }
 
     /** Waits for the code to be loaded. Callers share one load, and a failed one is tried again by the next. */
-    public LoadedFunction load(Code code) throws InvalidModuleException {
-        var loading = loaded.get(code.getHash(), (_, _) -> run(fetchers, () -> fetchAndLoad(code)));
-        return await(loading).function();
+    public LoadedModule load(Code code) throws InvalidModuleException {
+        return load(code.getHash());
     }
 
-    private void keep(String hash, NativeBuilds.Found built) {
-        var _ = loaded.asMap()
-                .putIfAbsent(hash, CompletableFuture.completedFuture(new Loaded(built.function(), built.bytes())));
+    long loadedCount() {
+        return loaded.synchronous().estimatedSize();
     }
 
-    private Loaded fetchAndLoad(Code code) throws InvalidModuleException {
-        Optional<NativeBuilds.Found> built = nativeBuilds.flatMap(builds -> builds.find(code.getHash()));
-        if (built.isPresent()) {
-            return new Loaded(built.get().function(), built.get().bytes());
-        }
-        byte[] prepared = fetch(code);
-        return await(run(loaders, () -> compile(code.getHash(), prepared)));
+    /**
+     * Drops the modules that have been collected, and loads the newest ones before they are first called here.
+     *
+     * @param catalog a recent copy
+     */
+    void follow(Snapshot catalog) {
+        loaded.asMap().keySet().removeIf(hash -> catalog.get(MODULES, hash).isEmpty());
+        compiler.engineName().ifPresent(engine -> preloadNewest(catalog, engine));
     }
 
-    private byte[] fetch(Code code) {
-        var prepared = ByteBuffer.allocate(Math.toIntExact(code.getSize()));
-        store.read(nameOf(code.getHash()), code.getObjectVersion(), 0, prepared, Deadline.after(PATIENCE));
-        return prepared.array();
-    }
-
-    private Loaded compile(String hash, byte[] prepared) throws InvalidModuleException {
-        LoadedFunction onJvm = runtime.load(prepared);
-        return new Loaded(
-                nativeBuilds
-                        .map(builds -> builds.onceBuilt(hash, prepared, onJvm))
-                        .orElse(onJvm),
-                prepared.length);
-    }
-
-    @Override
-    public void close() {
-        nativeBuilds.ifPresent(NativeBuilds::close);
-        fetchers.shutdown();
-        loaders.shutdown();
-        preparers.shutdown();
-    }
-
-    static String sha256(byte[] bytes) {
-        return HexFormat.of().formatHex(Hashing.SHA_256.begin().digest(bytes));
-    }
-
-    private static ObjectName nameOf(String hash) {
-        return ObjectName.system("code/" + hash);
-    }
-
-    private static ExecutorService platformThreads(String name) {
-        return Executors.newFixedThreadPool(
-                COMPILERS, Thread.ofPlatform().daemon().name(name, 0).factory());
-    }
-
-    private static <T> CompletableFuture<T> run(ExecutorService threads, Callable<T> task) {
-        try {
-            return CompletableFuture.supplyAsync(() -> call(task), threads);
-        } catch (RejectedExecutionException closed) {
-            return CompletableFuture.failedFuture(closed);
-        }
-    }
-
-    private static <T> T call(Callable<T> task) {
-        try {
-            return task.call();
-        } catch (Exception e) {
-            throw new CompletionException(e);
-        }
-    }
-
-    private static <T> T await(CompletableFuture<T> result) throws InvalidModuleException {
-        try {
-            return result.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof InvalidModuleException invalid) {
-                throw invalid;
+    private LoadedModule load(String hash) throws InvalidModuleException {
+        CompletableFuture<LoadedModule> loading = loaded.get(hash, (_, _) -> loadInBackground(hash));
+        LoadedModule module = CodeThreads.await(loading);
+        if (module.fallbackReason().equals(Optional.of(NOT_COMPILED_YET))) {
+            String engine = compiler.engineName().orElseThrow();
+            if (!isSettled(catalog.lastKnown(), hash, engine)) {
+                nativeBuilds.requestInBackground(hash, engine);
+                return module;
             }
-            if (e.getCause() instanceof RejectedExecutionException) {
-                throw new StoreException.Unavailable("this node is closing", null);
-            }
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            loaded.asMap().remove(hash, loading);
+            return CodeThreads.await(loaded.get(hash, (_, _) -> loadInBackground(hash)));
         }
+        return module;
+    }
+
+    private CompletableFuture<LoadedModule> loadInBackground(String hash) {
+        var result = new CompletableFuture<LoadedModule>();
+        Thread.startVirtualThread(() -> {
+            try {
+                result.complete(fetchAndLoad(hash));
+            } catch (InvalidModuleException | RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    private LoadedModule fetchAndLoad(String hash) throws InvalidModuleException {
+        Optional<String> engine = compiler.engineName();
+        ModuleRecord module = recordOf(hash, engine);
+        if (engine.isEmpty()) {
+            return loadOnJvm(module, Optional.empty());
+        }
+        if (!module.containsNativeBuilds(engine.get())) {
+            return loadOnJvm(module, Optional.of(module.getCompileErrorsOrDefault(engine.get(), NOT_COMPILED_YET)));
+        }
+        byte[] built = codeStore.read(module.getNativeBuildsOrThrow(engine.get()));
+        try {
+            var function = loaders.call(() -> compiler.runtime().load(built));
+            log.info("Module {} runs as native code", hash);
+            return new LoadedModule(function, Optional.empty());
+        } catch (InvalidModuleException e) {
+            log.warn("Module {} runs on the JVM engine, because {}", hash, e.getMessage());
+            return loadOnJvm(module, Optional.of(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private LoadedModule loadOnJvm(ModuleRecord module, Optional<String> reason) throws InvalidModuleException {
+        byte[] prepared = codeStore.read(module.getPortable());
+        return new LoadedModule(loaders.call(() -> jvmRuntime.load(prepared)), reason);
+    }
+
+    /** This node's copy of the catalog will do if it names the code, which is never changed once it has been named. */
+    private ModuleRecord recordOf(String hash, Optional<String> engine) {
+        return catalog.lastKnown()
+                .get(MODULES, hash)
+                .map(Entry::value)
+                .filter(known -> engine.map(known::containsNativeBuilds).orElse(known.hasPortable()))
+                .orElseGet(() -> FunctionCatalog.require(
+                        catalog.latest(Deadline.after(PATIENCE)).get(MODULES, hash), hash));
+    }
+
+    private void preloadNewest(Snapshot catalog, String engine) {
+        List<String> newest = catalog.list(FUNCTIONS).stream()
+                .map(Entry::value)
+                .filter(FunctionRecord::hasCode)
+                .sorted(Comparator.comparingLong(FunctionRecord::getVersion).reversed())
+                .map(function -> function.getCode().getHash())
+                .distinct()
+                .limit(MAX_PRELOADED_MODULES)
+                .toList();
+        preloaded.retainAll(newest);
+        long bytes = 0;
+        for (String hash : newest) {
+            Optional<ModuleRecord> module = catalog.get(MODULES, hash).map(Entry::value);
+            if (!isSettled(catalog, hash, engine)) {
+                nativeBuilds.requestInBackground(hash, engine);
+            } else if (module.orElseThrow().containsNativeBuilds(engine)) {
+                bytes += module.get().getNativeBuildsOrThrow(engine).getSize();
+                if (bytes <= MAX_PRELOADED_BYTES && !preloaded.contains(hash)) {
+                    preload(hash);
+                }
+            }
+        }
+    }
+
+    private void preload(String hash) {
+        try {
+            load(hash);
+            preloaded.add(hash);
+        } catch (InvalidModuleException e) {
+            log.warn("Module {} cannot be loaded: {}", hash, e.getMessage());
+            preloaded.add(hash);
+        } catch (StoreException e) {
+            log.debug("Module {} cannot be fetched yet", hash, e);
+        }
+    }
+
+    private static boolean isSettled(Snapshot catalog, String hash, String engine) {
+        return catalog.get(MODULES, hash)
+                .filter(module -> NativeBuilds.isSettled(module.value(), engine))
+                .isPresent();
+    }
+
+    /** A module that outweighed the whole cache would be fetched again for every call. */
+    private static int weightOf(LoadedModule module) {
+        long least = MAX_LOADED_BYTES / MAX_LOADED_MODULES;
+        return (int) Math.min(
+                Integer.MAX_VALUE, Math.clamp(module.function().footprintBytes(), least, MAX_LOADED_BYTES / 2));
     }
 }

@@ -1,265 +1,218 @@
 package dev.driftwood.invocation.function;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.LoadedFunction;
-import dev.driftwood.continuation.engine.aot.NativeEngine;
-import dev.driftwood.continuation.memory.WrittenPages;
-import dev.driftwood.continuation.run.FunctionRuntime;
-import dev.driftwood.store.ObjectStore;
-import dev.driftwood.store.object.Condition;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.Mutation;
-import dev.driftwood.store.object.ObjectName;
-import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.liveness.Liveness;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Poll;
+import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.function.Progress.Stage;
+import dev.driftwood.invocation.wire.CompileRequest;
+import dev.driftwood.invocation.wire.CompileRequest.Action;
+import dev.driftwood.invocation.wire.CompilerStatus;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteResult;
-import java.lang.ref.WeakReference;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Native code for modules, compiled once for the whole cluster while the JVM engine serves.
+ * Gets a module compiled for each native engine that the cluster's nodes run, by whichever {@link NativeCompiler} has the
+ * least to do. It watches that compiler, and turns to another if it fails or falls silent.
  *
- * <p>A node that runs a module without native code watches the store for it. If it has the tools and nobody holds the
- * module's claim, it takes the claim, renews it while it compiles, and saves the result. So a compiler that dies is
- * replaced. Only wasted work depends on clocks or on the claim: two builds of a module behave alike, and the first to
- * be saved stays.
+ * <p>Nodes are asked in an order that depends only on the module, which is rendezvous hashing. So all who want the same
+ * module meet at the same compiler, and it is compiled once. If they do not, that only wastes work.
  */
-final class NativeBuilds implements AutoCloseable {
+final class NativeBuilds {
     private static final Logger log = LoggerFactory.getLogger(NativeBuilds.class);
 
-    /** An invocation waits this long for native code before it makes do with the JVM engine. */
-    private static final Duration FIRST_LOOK = Duration.ofSeconds(2);
+    /** So many nodes are asked at once. More are asked only while an engine has been seen that nobody can compile for. */
+    private static final int NODES_ASKED = 16;
 
+    private static final int MAX_COMPILERS_TRIED = 3;
+    private static final Duration CALL_TIMEOUT = NativeCompiler.LONGEST_WAIT.plusSeconds(2);
+    private static final Duration SILENCE_LIMIT = Duration.ofSeconds(10);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(8);
-    /** On average. Nodes draw their own, so that they do not all fetch a new build at once. */
-    private static final Duration PRELOAD_PAUSE = Duration.ofSeconds(5);
+    private static final Duration BACKGROUND_INTERVAL = Duration.ofMinutes(5);
+    private static final int MAX_BACKGROUND_REQUESTS = 1024;
 
-    private static final Duration CLAIM = Duration.ofSeconds(15);
-    private static final Duration RENEWAL = Duration.ofSeconds(4);
-    /** A claim is left standing this long on a module that did not compile, so that every node does not try it. */
-    private static final Duration CLAIM_AFTER_FAILURE = Duration.ofHours(6);
-
-    record Found(LoadedFunction function, int bytes) {}
-
-    private final ObjectStore store;
-    private final NativeEngine engine;
-    private final FunctionRuntime runtime;
-    private final RecentBuilds recent;
-    /** One module at a time, and none without the tools. */
-    private final Semaphore mayCompile;
-
-    private final ExecutorService watchers = Executors.newVirtualThreadPerTaskExecutor();
-    private final ExecutorService compiler = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("native-compiler").factory());
-
-    NativeBuilds(ObjectStore store, int cores) {
-        this.store = store;
-        this.engine = new NativeEngine(Math.ceilDiv(cores, 2));
-        this.runtime = new FunctionRuntime(engine, WrittenPages.best());
-        this.recent = new RecentBuilds(store, engine.name());
-        Optional<String> hindrance = NativeEngine.whyItCannotCompile();
-        this.mayCompile = new Semaphore(hindrance.isEmpty() ? 1 : 0);
-        hindrance.ifPresent(why -> log.warn(
-                "This node runs native code that others compile, and the rest on the JVM engine. It compiles none, because {}",
-                why));
-    }
-
-    /** The module in native code, if that is to be had at once. */
-    Optional<Found> find(String hash) {
-        try {
-            return load(hash, Deadline.after(FIRST_LOOK));
-        } catch (StoreException | InvalidModuleException e) {
-            log.debug("No native code for module {} yet", hash, e);
-            return Optional.empty();
+    private record Candidate(NodeId node, CompilerStatus status) {
+        boolean canCompile() {
+            return status.getHindrance().isEmpty();
         }
     }
 
-    /** Runs as {@code meanwhile} does, until there is native code. */
-    LoadedFunction onceBuilt(String hash, byte[] prepared, LoadedFunction meanwhile) {
-        var function = new ImprovingFunction(meanwhile);
-        var whileInUse = new WeakReference<>(function);
-        watchers.execute(() -> watch(hash, prepared, whileInUse));
-        return function;
+    private final Transport transport;
+    private final MapCache maps;
+    private final Liveness liveness;
+    private final Catalog catalog;
+    private final Cache<String, Boolean> requestedInBackground = Caffeine.newBuilder()
+            .maximumSize(MAX_BACKGROUND_REQUESTS)
+            .expireAfterWrite(BACKGROUND_INTERVAL)
+            .executor(Runnable::run)
+            .build();
+
+    NativeBuilds(Transport transport, MapCache maps, Liveness liveness, Catalog catalog) {
+        this.transport = transport;
+        this.maps = maps;
+        this.liveness = liveness;
+        this.catalog = catalog;
     }
 
-    /** From now on, hands over each of the {@link RecentBuilds} once, unless it is loaded already. */
-    void preload(Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
-        watchers.execute(() -> {
-            var seen = new HashSet<RecentBuilds.Build>();
-            try {
-                while (true) {
-                    Thread.sleep(PRELOAD_PAUSE
-                            .dividedBy(2)
-                            .plusMillis(ThreadLocalRandom.current().nextLong(PRELOAD_PAUSE.toMillis())));
-                    preloadUnseen(seen, isLoaded, keep);
-                }
-            } catch (InterruptedException _) {
-                // The node is stopping.
+    /** Whether the module has been compiled for the engine, or is known not to compile. */
+    static boolean isSettled(ModuleRecord module, String engine) {
+        return module.containsNativeBuilds(engine) || module.containsCompileErrors(engine);
+    }
+
+    /**
+     * Returns once the module is settled for each engine that some node can compile for.
+     *
+     * @throws StoreException.Unavailable if the compilers failed for reasons of their own, or the deadline passed
+     */
+    void build(String hash, Consumer<Progress> progress, Deadline deadline) {
+        survey(hash, Integer.MAX_VALUE).forEach((engine, nodes) -> {
+            List<Candidate> compilers = bestCompilers(nodes);
+            ModuleRecord module =
+                    compilers.isEmpty() ? recordOf(hash) : buildOnAny(compilers, hash, progress, deadline);
+            if (!module.containsNativeBuilds(engine)) {
+                String why = module.getCompileErrorsOrDefault(
+                        engine,
+                        "no node can compile it: on " + nodes.getFirst().node().name() + ", "
+                                + nodes.getFirst().status().getHindrance());
+                progress.accept(new Progress(Stage.NO_NATIVE_CODE, "It will run on the JVM engine, because " + why));
             }
         });
     }
 
-    private void preloadUnseen(
-            Set<RecentBuilds.Build> seen, Predicate<String> isLoaded, BiConsumer<String, Found> keep) {
-        try {
-            List<RecentBuilds.Build> builds = recent.list();
-            seen.retainAll(builds);
-            for (RecentBuilds.Build build : builds) {
-                if (!seen.contains(build) && !isLoaded.test(build.hash())) {
-                    try {
-                        load(build.hash(), Deadline.after(PATIENCE))
-                                .ifPresent(found -> keep.accept(build.hash(), found));
-                    } catch (InvalidModuleException e) {
-                        log.warn("Module {} cannot be preloaded: {}", build.hash(), e.getMessage());
-                    }
-                }
-                seen.add(build);
-            }
-        } catch (StoreException e) {
-            log.debug("Cannot reach the recent builds", e);
-        }
-    }
-
-    @Override
-    public void close() {
-        watchers.shutdownNow();
-        compiler.shutdownNow();
-    }
-
-    private void watch(String hash, byte[] prepared, WeakReference<ImprovingFunction> function) {
-        try {
-            Duration pause = SHORTEST_PAUSE;
-            while (!function.refersTo(null) && !improve(hash, prepared, function)) {
-                Thread.sleep(pause);
-                pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
-            }
-        } catch (InvalidModuleException e) {
-            log.warn("Module {} stays on the JVM engine: {}", hash, e.getMessage());
-        } catch (InterruptedException _) {
-            // The node is stopping.
-        }
-    }
-
-    private boolean improve(String hash, byte[] prepared, WeakReference<ImprovingFunction> function)
-            throws InvalidModuleException, InterruptedException {
-        try {
-            if (store.open(buildOf(hash), Deadline.after(PATIENCE)).isEmpty()) {
-                buildIfUnclaimed(hash, prepared);
-            }
-            Optional<Found> found = load(hash, Deadline.after(PATIENCE));
-            ImprovingFunction inUse = function.get();
-            if (inUse != null) {
-                found.ifPresent(faster -> inUse.replaceWith(faster.function()));
-            }
-            found.ifPresent(faster -> recent.add(new RecentBuilds.Build(hash, faster.bytes())));
-            return found.isPresent();
-        } catch (StoreException e) {
-            log.debug("Cannot reach the native code of module {}", hash, e);
-            return false;
-        }
-    }
-
-    private Optional<Found> load(String hash, Deadline deadline) throws InvalidModuleException {
-        Optional<ObjectVersion> saved = store.open(buildOf(hash), deadline);
-        if (saved.isEmpty()) {
-            return Optional.empty();
-        }
-        byte[] built = read(buildOf(hash), saved.get(), deadline).array();
-        var found = new Found(runtime.load(built), built.length);
-        log.info("Module {} runs as native code", hash);
-        return Optional.of(found);
-    }
-
-    private void buildIfUnclaimed(String hash, byte[] prepared) throws InterruptedException {
-        if (!mayCompile.tryAcquire()) {
+    /** For a node whose engine the module was not compiled for when it was deployed. It never blocks. */
+    void requestInBackground(String hash, String engine) {
+        if (requestedInBackground.asMap().putIfAbsent(hash, true) != null) {
             return;
         }
-        try {
-            if (takeClaim(hash)) {
-                log.info("Compiling module {} to native code", hash);
-                byte[] built = renewingClaim(hash, compiler.submit(() -> runtime.compile(prepared)));
-                put(buildOf(hash), UnsafeByteOperations.unsafeWrap(built), Condition.ABSENT);
+        Thread.startVirtualThread(() -> {
+            List<Candidate> compilers = bestCompilers(survey(hash, NODES_ASKED).getOrDefault(engine, List.of()));
+            try {
+                if (!compilers.isEmpty()) {
+                    ask(compilers.getFirst().node(), hash, Action.START);
+                }
+            } catch (CallFailed e) {
+                log.debug("Module {} could not be queued for compiling", hash, e);
             }
-        } catch (ExecutionException e) {
-            log.warn("Module {} did not compile to native code, and will be tried again later", hash, e.getCause());
-            claim(hash, CLAIM_AFTER_FAILURE, Condition.ALWAYS);
-        } finally {
-            mayCompile.release();
-        }
+        });
     }
 
-    private byte[] renewingClaim(String hash, Future<byte[]> build) throws ExecutionException, InterruptedException {
-        while (true) {
+    /** The nodes that run a native engine, by that engine's name. This node is always among those that are asked. */
+    private Map<String, List<Candidate>> survey(String hash, int atMost) {
+        List<NodeId> order = maps.current().members().stream()
+                .map(Member::id)
+                .filter(node -> !liveness.isSuspect(node))
+                .sorted(Comparator.comparingLong(node -> KeyHash.of(hash + node).value()))
+                .limit(atMost)
+                .toList();
+        Map<String, List<Candidate>> byEngine = new TreeMap<>();
+        int from = 0;
+        do {
+            var batch = new LinkedHashSet<>(order.subList(from, Math.min(order.size(), from + NODES_ASKED)));
+            if (from == 0) {
+                batch.add(transport.self());
+            } else {
+                batch.remove(transport.self());
+            }
+            Map<NodeId, CompilerStatus> answers =
+                    Poll.of(batch, node -> ask(node, hash, Action.ASK)).await(_ -> false, Deadline.after(CALL_TIMEOUT));
+            for (NodeId node : batch) {
+                CompilerStatus status = answers.get(node);
+                if (status != null && !status.getEngine().isEmpty()) {
+                    byEngine.computeIfAbsent(status.getEngine(), _ -> new ArrayList<>())
+                            .add(new Candidate(node, status));
+                }
+            }
+            from += NODES_ASKED;
+        } while (from < order.size()
+                && byEngine.values().stream().anyMatch(nodes -> nodes.stream().noneMatch(Candidate::canCompile)));
+        return byEngine;
+    }
+
+    /** First a node that has the module in its queue already, and then those with the shortest queues. */
+    private static List<Candidate> bestCompilers(List<Candidate> nodes) {
+        return nodes.stream()
+                .filter(Candidate::canCompile)
+                .sorted(Comparator.comparingInt(node ->
+                        node.status().getPlace() > 0 ? -1 : node.status().getQueueLength()))
+                .limit(MAX_COMPILERS_TRIED)
+                .toList();
+    }
+
+    private ModuleRecord buildOnAny(
+            List<Candidate> compilers, String hash, Consumer<Progress> progress, Deadline deadline) {
+        String engine = compilers.getFirst().status().getEngine();
+        var failures = new ArrayList<String>();
+        ModuleRecord module = FunctionCatalog.require(catalog.lastKnown().get(MODULES, hash), hash);
+        while (!isSettled(module, engine)) {
+            if (failures.size() == compilers.size() || deadline.hasPassed()) {
+                throw new StoreException.Unavailable(
+                        "the module was not compiled: " + String.join("; ", failures), null);
+            }
+            NodeId compiler = compilers.get(failures.size()).node();
+            failures.add("on " + compiler.name() + ", " + watch(compiler, hash, progress, deadline));
+            module = recordOf(hash);
+        }
+        return module;
+    }
+
+    /** Returns once the compiler is no longer working on the module, with the reason in case it has not succeeded. */
+    private String watch(NodeId compiler, String hash, Consumer<Progress> progress, Deadline deadline) {
+        Deadline silentUntil = Deadline.after(SILENCE_LIMIT);
+        Action action = Action.START;
+        while (!deadline.hasPassed()) {
             try {
-                return build.get(RENEWAL.toMillis(), TimeUnit.MILLISECONDS);
-            } catch (TimeoutException _) {
-                try {
-                    claim(hash, CLAIM, Condition.ALWAYS);
-                } catch (StoreException e) {
-                    log.debug("Cannot renew the claim on module {}", hash, e);
+                CompilerStatus status = ask(compiler, hash, action);
+                if (status.getPlace() == 0) {
+                    return status.getFailure().isEmpty() ? "the node restarted" : status.getFailure();
+                }
+                progress.accept(progressOf(compiler, status));
+                silentUntil = Deadline.after(SILENCE_LIMIT);
+                action = Action.AWAIT;
+            } catch (CallFailed e) {
+                if (!silentUntil.pause(RETRY_PAUSE)) {
+                    return String.valueOf(e.getMessage());
                 }
             }
         }
+        return "it took too long";
     }
 
-    private boolean takeClaim(String hash) {
-        var deadline = Deadline.after(PATIENCE);
-        Optional<ObjectVersion> held = store.open(claimOf(hash), deadline);
-        if (held.isEmpty()) {
-            return claim(hash, CLAIM, Condition.ABSENT);
-        }
-        var until =
-                Instant.ofEpochMilli(read(claimOf(hash), held.get(), deadline).getLong(0));
-        return until.isBefore(Instant.now())
-                && claim(hash, CLAIM, new Condition.VersionIs(held.get().version()));
+    private static Progress progressOf(NodeId compiler, CompilerStatus status) {
+        return status.getPlace() == 1
+                ? new Progress(Stage.COMPILING, "Compiling to native code on " + compiler.name())
+                : new Progress(
+                        Stage.QUEUED,
+                        "Waiting for the compiler on %s, behind %d".formatted(compiler.name(), status.getPlace() - 1));
     }
 
-    /** A claim is eight bytes: when it ends, in milliseconds since 1970. */
-    private boolean claim(String hash, Duration length, Condition condition) {
-        var until = ByteBuffer.allocate(Long.BYTES)
-                .putLong(0, Instant.now().plus(length).toEpochMilli());
-        return put(claimOf(hash), ByteString.copyFrom(until), condition);
+    private CompilerStatus ask(NodeId node, String hash, Action action) throws CallFailed {
+        var request =
+                CompileRequest.newBuilder().setHash(hash).setAction(action).build();
+        return transport.call(node, NativeCompiler.RPC, request, Deadline.after(CALL_TIMEOUT));
     }
 
-    private boolean put(ObjectName name, ByteString bytes, Condition condition) {
-        var put = new Mutation.Put(name, bytes, Metadata.NONE, condition);
-        return store.write(put, Deadline.after(PATIENCE)) instanceof WriteResult.Written;
-    }
-
-    private ByteBuffer read(ObjectName name, ObjectVersion version, Deadline deadline) {
-        var bytes = ByteBuffer.allocate(Math.toIntExact(version.size()));
-        store.read(name, version.version(), 0, bytes, deadline);
-        return bytes;
-    }
-
-    private ObjectName buildOf(String hash) {
-        return ObjectName.system("native/" + hash + "." + engine.name());
-    }
-
-    private ObjectName claimOf(String hash) {
-        return ObjectName.system("native/" + hash + "." + engine.name() + ".claim");
+    private ModuleRecord recordOf(String hash) {
+        return FunctionCatalog.require(catalog.latest(Deadline.after(PATIENCE)).get(MODULES, hash), hash);
     }
 }

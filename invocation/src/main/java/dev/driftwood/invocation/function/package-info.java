@@ -1,2 +1,5 @@
-/** Deployed functions: their immutable versions in the store, and their loaded code on this node. */
+/**
+ * The life of a function's code: it is deployed, compiled, named in the catalog, loaded by nodes and at last collected. It
+ * does not know how an invocation runs.
+ */
 package dev.driftwood.invocation.function;

@@ -8,11 +8,14 @@ import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
 
-/** Runs the {@link Ledger} in each shard's log. A query is an invocation's id. */
+/** Runs the {@link Ledger} in each shard's log. A query is an invocation's id, or {@link #MODULES_IN_USE}. */
 public final class HomeMachine implements Machine {
     static final MachineId ID = new MachineId(3);
+    /** It is not UTF-8, so it is no invocation's id. */
+    static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
 
     @Override
     public MachineId id() {
@@ -34,6 +37,17 @@ public final class HomeMachine implements Machine {
 
     @Override
     public ByteString query(ByteString id, TableView state, Context context) {
+        if (id.equals(MODULES_IN_USE)) {
+            return ModulesInUse.newBuilder()
+                    .addAllHashes(new Entries(state)
+                            .unfinished()
+                            .map(entry -> entry.getRequest().getCode().getHash())
+                            .distinct()
+                            .toList())
+                    .setLastKeyHash(context.range().last())
+                    .build()
+                    .toByteString();
+        }
         Verdict.Builder verdict = Verdict.newBuilder();
         new Entries(state).named(id.toStringUtf8()).ifPresent(verdict::setEntry);
         return verdict.build().toByteString();

@@ -5,6 +5,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
@@ -15,17 +16,23 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Every home's {@link Ledger}, from any node. */
 public final class Homes {
     /** Long enough to sit out an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    /** Long enough for a node to restart, since among thousands of homes there is always one that lacks a majority. */
+    private static final Duration CENSUS_PATIENCE = Duration.ofMinutes(1);
 
     private static final int MAX_PROPOSALS = 5;
 
@@ -62,6 +69,30 @@ public final class Homes {
         } catch (NotApplied _) {
             return false;
         }
+    }
+
+    /**
+     * The hashes of the modules that unfinished invocations run, from every home in turn. Each home says where its keys
+     * end, so none is missed even if the map has not heard of a split.
+     */
+    public Set<String> modulesInUse(ClusterMap map) throws HomeUnreachable {
+        Set<String> hashes = new HashSet<>();
+        long last = Long.MAX_VALUE;
+        do {
+            var first = new KeyHash(last + 1);
+            try {
+                ModulesInUse answer = Entries.parse(
+                        ModulesInUse.parser(),
+                        groups.query(
+                                first, HomeMachine.ID, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
+                hashes.addAll(answer.getHashesList());
+                // A shard that has never split does not know its range, but then the map does.
+                last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
+            } catch (NotApplied e) {
+                throw new HomeUnreachable(false, e);
+            }
+        } while (last < Long.MAX_VALUE);
+        return hashes;
     }
 
     /** Granted if this very send was accepted. The verdict holds the id's entry either way. */

@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.home;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
@@ -31,14 +33,17 @@ public final class Send {
     private final Homes homes;
 
     private final Request request;
+    private final BooleanSupplier isTooLate;
     private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
 
-    public Send(Homes homes, Request request) {
+    /** @param isTooLate whether so long has passed, as after a pause, that the request's code may have been collected */
+    public Send(Homes homes, Request request, BooleanSupplier isTooLate) {
         this.homes = homes;
         this.request = request;
+        this.isTooLate = isTooLate;
     }
 
     public Request request() {
@@ -126,6 +131,9 @@ public final class Send {
             return false;
         }
         try {
+            if (isTooLate.getAsBoolean()) {
+                throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
+            }
             verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : homes.accept(request, first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);

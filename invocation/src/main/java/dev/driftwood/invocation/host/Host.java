@@ -8,6 +8,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.function.LoadedModule;
 import dev.driftwood.invocation.function.Modules;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.memory.Lodger;
@@ -141,7 +142,9 @@ public final class Host implements Recovery.Runner {
         Thread.startVirtualThread(() -> {
             var _ = Recovery.logAs(attempt.id());
             try (Lodger lodger = visit.lodger()) {
-                LoadedFunction function = modules.load(attempt.request().getCode());
+                LoadedModule module = modules.load(attempt.request().getCode());
+                module.fallbackReason().ifPresent(attempt::runsOnFallbackEngine);
+                LoadedFunction function = module.function();
                 handler.run(attempt, lodger.park(first.of(function), function)).ifPresent(announce);
             } catch (StoreException | RejectedExecutionException e) {
                 log.info("An attempt could not start: {}", e.getMessage());

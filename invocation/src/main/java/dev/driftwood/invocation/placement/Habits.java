@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -56,6 +57,11 @@ public final class Habits {
         return Stream.of(Leg.Kind.START, Leg.Kind.OPEN)
                 .map(kind -> new Leg(kind, 0, "", 0, 0, 0, 0))
                 .allMatch(leg -> forecast(code, leg).isShort());
+    }
+
+    /** Forgets every module but those with these hashes. */
+    public void retainOnly(Set<String> codes) {
+        habits.asMap().keySet().removeIf(situation -> !codes.contains(situation.code()));
     }
 
     public void learn(String code, Leg leg, Forecast whole) {

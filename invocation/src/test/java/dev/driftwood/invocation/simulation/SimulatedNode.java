@@ -112,7 +112,7 @@ final class SimulatedNode implements Recovery.Runner {
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            var send = new Send(homes, request);
+            var send = new Send(homes, request, () -> false);
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);

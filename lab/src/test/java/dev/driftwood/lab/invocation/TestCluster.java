@@ -11,9 +11,8 @@ import dev.driftwood.lab.client.NoReplyException;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
+import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.Tool;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,13 +33,17 @@ record TestCluster(LocalCluster nodes) {
         return nodes.client();
     }
 
-    void deployGuest(String name, String guest) throws IOException {
+    void deployGuest(String name, String guest) {
+        byte[] module = compileGuest(guest);
+        Retrying.untilOk(PATIENCE, () -> client().withTimeout(PATIENCE).deploy(name, module));
+    }
+
+    byte[] compileGuest(String guest) {
         Path wasm = nodes.dir().resolve(guest + ".wasm");
         Path source = Checkout.root().resolve("lab/src/test/resources/guests/" + guest + ".c");
         Tool.of(Checkout.root().resolve("functions/sdk/cc").toString(), source.toString(), "-o", wasm.toString())
                 .run();
-        byte[] module = Files.readAllBytes(wasm);
-        Retrying.untilOk(PATIENCE, () -> client().deploy(name, module));
+        return Folders.readBytes(wasm);
     }
 
     void putSource(String key, String label) {

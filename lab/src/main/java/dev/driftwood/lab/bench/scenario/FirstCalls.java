@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.lab.Checkout;
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.bench.Rig;
 import dev.driftwood.lab.bench.Traffic;
 import dev.driftwood.lab.bench.report.Finding;
@@ -25,18 +24,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /**
  * Deploys thumbnail functions that no node has seen on a warm cluster, and calls each once through every node. One is
- * called at once, on the JVM engine. The other is called when the cluster has compiled it.
+ * called as soon as its deployment returns. The other is called when the nodes have had time to preload it.
  */
 final class FirstCalls {
     private static final Duration COMPILING = Duration.ofMinutes(15);
     /** Nodes look for new builds every few seconds. */
     private static final Duration SPREADING = Duration.ofSeconds(10);
 
-    private static final Pattern NATIVE = Pattern.compile("runs as native code");
     private static final String PART_OF_A_MESSAGE = "must be four fractions";
     private static final int MEDIAN_SIZED_PHOTOS = 5;
     private static final int WARM_CALLS = 3;
@@ -69,28 +66,16 @@ final class FirstCalls {
     }
 
     List<Finding> run() {
-        LabNode deployer = nodes.getLast();
-        long builds = buildsOn(deployer);
+        long start = System.nanoTime();
         String early = deployThrough(nodes.getFirst());
+        long seconds = Duration.ofNanos(System.nanoTime() - start).toSeconds();
         List<Waits> atOnce = measure(early);
 
-        long start = System.nanoTime();
-        String late = deployThrough(deployer);
-        Deadline deadline = Deadline.after(COMPILING);
-        while (buildsOn(deployer) < builds + 2) {
-            if (!deadline.pause(Duration.ofSeconds(1))) {
-                throw new LabException("no node compiled the new functions to native code");
-            }
-        }
-        long seconds = Duration.ofNanos(System.nanoTime() - start).toSeconds();
+        String late = deployThrough(nodes.getLast());
         var _ = Deadline.after(COMPILING).pause(SPREADING);
         return List.of(
-                finding("compiled, " + seconds + " s after deploying", measure(late)),
-                finding("on the JVM engine, straight after deploying", atOnce));
-    }
-
-    private static long buildsOn(LabNode node) {
-        return NATIVE.matcher(node.log()).results().count();
+                finding("once every node has had time to load it", measure(late)),
+                finding("straight after a deployment of " + seconds + " s", atOnce));
     }
 
     /** Another wording of an error makes another module. */

@@ -1,0 +1,72 @@
+package dev.driftwood.invocation.function;
+
+import com.google.protobuf.Empty;
+import dev.driftwood.invocation.wire.FunctionRecord;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.store.catalog.Section;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.object.StoreException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** The sections of the catalog that describe functions, and the edits of them that several classes make. */
+final class FunctionCatalog {
+    /** By the function's name. */
+    static final Section<FunctionRecord> FUNCTIONS = new Section<>("functions", FunctionRecord.parser());
+    /** By the hash of the prepared module. */
+    static final Section<ModuleRecord> MODULES = new Section<>("modules", ModuleRecord.parser());
+
+    private static final Section<Empty> COUNTERS = new Section<>("counters", Empty.parser());
+
+    private FunctionCatalog() {}
+
+    /** A number that is higher than every earlier one, for any function. */
+    static long nextVersion(Transaction transaction) {
+        return transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance());
+    }
+
+    /**
+     * Gives the name its new meaning. The module that it meant before gets a new revision, from which the {@link
+     * CodeCollector} counts the time that the module has been unused.
+     */
+    static void point(Transaction transaction, String name, FunctionRecord record) {
+        transaction
+                .get(FUNCTIONS, name)
+                .flatMap(before ->
+                        transaction.get(MODULES, before.value().getCode().getHash()))
+                .ifPresent(module -> transaction.put(MODULES, module.name(), module.value()));
+        transaction.put(FUNCTIONS, name, record);
+    }
+
+    /** Edits a module's record, provided that it is still the one with this id. Returns the result. */
+    static ModuleRecord edit(Transaction transaction, String hash, long id, UnaryOperator<ModuleRecord.Builder> edit) {
+        ModuleRecord edited = transaction
+                .get(MODULES, hash)
+                .map(Entry::value)
+                .filter(module -> module.getId() == id)
+                .map(module -> edit.apply(module.toBuilder()).build())
+                .orElseThrow(() -> collected(hash));
+        transaction.put(MODULES, hash, edited);
+        return edited;
+    }
+
+    static ModuleRecord require(Optional<Entry<ModuleRecord>> module, String hash) {
+        return module.map(Entry::value).filter(ModuleRecord::hasPortable).orElseThrow(() -> collected(hash));
+    }
+
+    /** The hashes of the modules that these entries name. */
+    static Set<String> hashesIn(List<Entry<FunctionRecord>> functions) {
+        return functions.stream()
+                .filter(function -> function.value().hasCode())
+                .map(function -> function.value().getCode().getHash())
+                .collect(Collectors.toSet());
+    }
+
+    private static StoreException collected(String hash) {
+        return new StoreException.Unavailable("module " + hash + " has been collected, since nothing used it", null);
+    }
+}

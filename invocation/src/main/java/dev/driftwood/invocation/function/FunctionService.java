@@ -1,0 +1,119 @@
+package dev.driftwood.invocation.function;
+
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+
+import dev.driftwood.cluster.Chore;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.invocation.InvocationService;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.object.StoreException;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's part in deploying, compiling, loading and collecting functions, wired together. */
+public final class FunctionService implements AutoCloseable {
+    private static final Logger log = LoggerFactory.getLogger(FunctionService.class);
+
+    /** Each node's clock has its own origin, so nodes do not all fetch a new module at the same moment. */
+    private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+    private static final int THREADS = 2;
+
+    private final Catalog catalog;
+    // Deployments have threads of their own, so that they never hold up an invocation.
+    private final CodeThreads preparers = new CodeThreads("module-preparer", THREADS);
+    private final CodeThreads loaders = new CodeThreads("module-loader", THREADS);
+    private final NativeCompiler compiler;
+    private final Functions functions;
+    private final Modules modules;
+    private final CodeCollector collector;
+    private final BooleanSupplier leadsTheMap;
+    private final Consumer<Set<String>> keepProfilesOf;
+    private final Chore following = new Chore("module-upkeep", INTERVAL, this::followCatalog);
+    private final Chore collecting = new Chore("code-collection", INTERVAL, this::collect);
+    private Set<String> knownModules = Set.of();
+
+    /** @param keepProfilesOf is told the hashes of all modules, whenever some module has been collected */
+    public FunctionService(
+            InvocationService.Settings settings,
+            InvocationService.Cluster cluster,
+            Homes homes,
+            Consumer<Set<String>> keepProfilesOf,
+            MeterRegistry metrics) {
+        this.catalog = cluster.store().catalog();
+        this.keepProfilesOf = keepProfilesOf;
+        var codeStore = new CodeStore(cluster.store(), cluster.maps(), cluster.liveness());
+        var nativeBuilds = new NativeBuilds(cluster.transport(), cluster.maps(), cluster.liveness(), catalog);
+        compiler = new NativeCompiler(cluster.transport(), catalog, codeStore, settings.engine(), settings.cores());
+        functions = new Functions(catalog, codeStore, nativeBuilds, preparers);
+        modules = new Modules(catalog, codeStore, compiler, nativeBuilds, loaders);
+        collector = new CodeCollector(
+                catalog, codeStore, () -> homes.modulesInUse(cluster.maps().current()), System::nanoTime);
+        leadsTheMap = () ->
+                cluster.groups().replica(GroupId.MAP).filter(Replica::isLeader).isPresent();
+        Gauge.builder("driftwood.modules.loaded", modules::loadedCount)
+                .description("Modules that this node has in memory")
+                .register(metrics);
+        Gauge.builder(
+                        "driftwood.modules.stored",
+                        () -> catalog.lastKnown().list(MODULES).size())
+                .description("Modules that the cluster keeps, including those that are waiting to be collected")
+                .register(metrics);
+        following.start();
+        collecting.start();
+    }
+
+    public Functions functions() {
+        return functions;
+    }
+
+    public Modules modules() {
+        return modules;
+    }
+
+    @Override
+    public void close() {
+        collecting.close();
+        following.close();
+        compiler.close();
+        loaders.close();
+        preparers.close();
+    }
+
+    private void followCatalog() {
+        try {
+            Snapshot latest = catalog.latest(Deadline.after(INTERVAL));
+            Set<String> hashes = latest.list(MODULES).stream().map(Entry::name).collect(Collectors.toSet());
+            if (!hashes.containsAll(knownModules)) {
+                keepProfilesOf.accept(hashes);
+            }
+            knownModules = hashes;
+            modules.follow(latest);
+        } catch (StoreException e) {
+            log.debug("Cannot follow the catalog", e);
+        }
+    }
+
+    private void collect() throws HomeUnreachable {
+        try {
+            if (leadsTheMap.getAsBoolean()) {
+                collector.collect(catalog.lastKnown());
+            }
+        } catch (StoreException e) {
+            log.debug("Cannot collect code", e);
+        }
+    }
+}

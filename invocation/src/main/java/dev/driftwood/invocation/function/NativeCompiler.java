@@ -1,0 +1,175 @@
+package dev.driftwood.invocation.function;
+
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.engine.aot.NativeEngine;
+import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.invocation.wire.CompileRequest;
+import dev.driftwood.invocation.wire.CompilerStatus;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.invocation.wire.StoredCode;
+import dev.driftwood.store.catalog.Catalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's native compiler, which works for the whole cluster. It takes one module at a time from a queue, saves the
+ * result in the store, and names it in the catalog. Two builds of a module behave alike, and the first to be named stays.
+ */
+final class NativeCompiler implements AutoCloseable {
+    static final Rpc<CompileRequest, CompilerStatus> RPC =
+            Rpc.of("function.compile", Lane.CONTROL, CompileRequest.parser(), CompilerStatus.parser());
+    /** How long a request to await a module is held. */
+    static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+    private static final Logger log = LoggerFactory.getLogger(NativeCompiler.class);
+    private static final int MAX_QUEUED = 64;
+    private static final int MAX_ERROR_CHARS = 300;
+    private static final Duration FAILURE_MEMORY = Duration.ofMinutes(1);
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private final Catalog catalog;
+    private final CodeStore codeStore;
+    private final Optional<String> engineName;
+    private final FunctionRuntime runtime;
+    private final String hindrance;
+    private final CodeThreads thread = new CodeThreads("native-compiler", 1);
+    /** The hashes of modules, of which the first is being compiled. Guarded by this object. */
+    private final List<String> queue = new ArrayList<>();
+
+    private final Cache<String, String> recentFailures = Caffeine.newBuilder()
+            .maximumSize(MAX_QUEUED)
+            .expireAfterWrite(FAILURE_MEMORY)
+            .executor(Runnable::run)
+            .build();
+
+    NativeCompiler(Transport transport, Catalog catalog, CodeStore codeStore, EngineChoice choice, int cores) {
+        this.catalog = catalog;
+        this.codeStore = codeStore;
+        var engine = new NativeEngine(Math.ceilDiv(cores, 2));
+        this.engineName = choice == EngineChoice.NATIVE ? Optional.of(engine.name()) : Optional.empty();
+        this.runtime = new FunctionRuntime(engine, WrittenPages.best());
+        this.hindrance = engineName.isEmpty()
+                ? "it keeps to the JVM engine"
+                : NativeEngine.whyItCannotCompile().orElse("");
+        if (engineName.isPresent() && !hindrance.isEmpty()) {
+            log.warn("This node runs native code that others compile. It compiles none, because {}", hindrance);
+        }
+        transport.serve(RPC, (request, _) -> answer(request));
+    }
+
+    /** The name of the native engine that this node runs, unless it keeps to the JVM engine. */
+    Optional<String> engineName() {
+        return engineName;
+    }
+
+    /** Loads what this class has compiled, on any node. */
+    FunctionRuntime runtime() {
+        return runtime;
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private CompilerStatus answer(CompileRequest request) throws CallFailed.Refused {
+        String hash = request.getHash();
+        switch (request.getAction()) {
+            case START -> enqueue(hash);
+            case AWAIT ->
+                Deadline.after(LONGEST_WAIT).await(() -> statusOf(hash).getPlace() == 0);
+            case ASK, UNRECOGNIZED -> {}
+        }
+        return statusOf(hash);
+    }
+
+    private synchronized CompilerStatus statusOf(String hash) {
+        return CompilerStatus.newBuilder()
+                .setEngine(engineName.orElse(""))
+                .setHindrance(hindrance)
+                .setQueueLength(queue.size())
+                .setPlace(queue.indexOf(hash) + 1)
+                .setFailure(Objects.requireNonNullElse(recentFailures.getIfPresent(hash), ""))
+                .build();
+    }
+
+    private synchronized void enqueue(String hash) throws CallFailed.Refused {
+        if (!hindrance.isEmpty()) {
+            throw new CallFailed.Refused("it cannot compile, because " + hindrance);
+        }
+        if (queue.contains(hash)) {
+            return;
+        }
+        if (queue.size() >= MAX_QUEUED) {
+            throw CallFailed.Refused.busy("it has " + MAX_QUEUED + " modules to compile already");
+        }
+        recentFailures.invalidate(hash);
+        queue.add(hash);
+        if (queue.size() == 1) {
+            Thread.startVirtualThread(() -> compileFrom(hash));
+        }
+    }
+
+    private void compileFrom(String first) {
+        for (Optional<String> next = Optional.of(first); next.isPresent(); next = dequeue()) {
+            try {
+                build(next.get(), engineName.orElseThrow());
+            } catch (RuntimeException e) {
+                log.warn("This node could not compile module {}, though another may: {}", next.get(), e.toString());
+                recentFailures.put(next.get(), String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    /** Returns the next module, if there is one. */
+    private synchronized Optional<String> dequeue() {
+        queue.removeFirst();
+        return queue.stream().findFirst();
+    }
+
+    private void build(String hash, String engine) {
+        ModuleRecord module =
+                FunctionCatalog.require(catalog.latest(Deadline.after(PATIENCE)).get(MODULES, hash), hash);
+        if (NativeBuilds.isSettled(module, engine)) {
+            return;
+        }
+        UnaryOperator<ModuleRecord.Builder> result = compile(hash, module, engine);
+        catalog.change(
+                Deadline.after(PATIENCE),
+                transaction -> FunctionCatalog.edit(
+                        transaction,
+                        hash,
+                        module.getId(),
+                        latest -> latest.containsNativeBuilds(engine) ? latest : result.apply(latest)));
+    }
+
+    /** Returns the edit that records the outcome. */
+    private UnaryOperator<ModuleRecord.Builder> compile(String hash, ModuleRecord module, String engine) {
+        byte[] prepared = codeStore.read(module.getPortable());
+        log.info("Compiling module {} to native code", hash);
+        try {
+            StoredCode built = codeStore.save(module.getId(), thread.call(() -> runtime.compile(prepared)));
+            return record -> record.putNativeBuilds(engine, built).removeCompileErrors(engine);
+        } catch (InvalidModuleException e) {
+            String why = String.valueOf(e.getMessage());
+            log.warn("Module {} will run on the JVM engine, because {}", hash, why);
+            return record -> record.putCompileErrors(engine, why.substring(0, Math.min(why.length(), MAX_ERROR_CHARS)));
+        }
+    }
+}

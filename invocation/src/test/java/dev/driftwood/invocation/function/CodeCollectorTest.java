@@ -1,0 +1,169 @@
+package dev.driftwood.invocation.function;
+
+import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
+import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.invocation.function.CodeStore.StoredObject;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.FunctionRecord;
+import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.object.ObjectName;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class CodeCollectorTest implements CodeCollector.CodeObjects {
+    private final Catalog catalog = new Catalog(new OneTable(), new SimpleMeterRegistry());
+    private final List<StoredObject> objects = new ArrayList<>();
+    private CodeCollector.CodeInUse homes = Set::of;
+    private long nanos;
+    private final CodeCollector collector = new CodeCollector(catalog, this, () -> homes.hashes(), () -> nanos);
+
+    @Test
+    void aReplacedModuleAndItsObjectsGoOnlyAfterTheGraceAndOnceNoInvocationRunsIt() throws HomeUnreachable {
+        deploy("f", "old");
+        long kept = deploy("f", "new");
+        collectAfter(Duration.ZERO);
+
+        collectAfter(CodeCollector.GRACE.minusSeconds(1));
+        assertThat(modules()).containsExactly("new", "old");
+
+        homes = () -> Set.of("old");
+        collectAfter(Duration.ofDays(1));
+        assertThat(modules()).containsExactly("new", "old");
+        assertThat(objects).hasSize(2);
+
+        homes = Set::of;
+        collectAfter(Duration.ZERO);
+        assertThat(modules()).containsExactly("new");
+        assertThat(objects).extracting(StoredObject::moduleId).containsExactly(kept);
+    }
+
+    @Test
+    void aModuleThatWasNamedForAMomentBetweenTwoRoundsGetsItsWholeGraceAgain() throws HomeUnreachable {
+        deploy("f", "module");
+        delete("f");
+        collectAfter(Duration.ZERO);
+
+        change(transaction -> point(transaction, "g", Code.newBuilder().setHash("module")));
+        delete("g");
+        collectAfter(CodeCollector.GRACE);
+
+        assertThat(modules()).containsExactly("module");
+    }
+
+    @Test
+    void aModuleThatIsDeployedAgainWhileTheHomesAreAskedIsKept() throws HomeUnreachable {
+        deploy("f", "module");
+        delete("f");
+        collectAfter(Duration.ZERO);
+        homes = () -> {
+            change(transaction -> point(transaction, "g", Code.newBuilder().setHash("module")));
+            return Set.of();
+        };
+
+        collectAfter(CodeCollector.GRACE);
+
+        assertThat(modules()).containsExactly("module");
+        assertThat(objects).hasSize(1);
+    }
+
+    @Test
+    void whatADeploymentMayStillNeedIsKeptForLongerThanAnyCanLast() throws HomeUnreachable {
+        change(transaction -> transaction.put(
+                MODULES, "compiling", ModuleRecord.newBuilder().setAwaitedBy(1).build()));
+        delete("f");
+        collectAfter(Duration.ZERO);
+
+        collectAfter(Deployment.TIME_LIMIT);
+        assertThat(modules()).containsExactly("compiling");
+        assertThat(catalog.lastKnown().list(FUNCTIONS)).hasSize(1);
+
+        collectAfter(CodeCollector.GRACE_FOR_DEPLOYMENTS);
+        assertThat(modules()).isEmpty();
+        assertThat(catalog.lastKnown().list(FUNCTIONS)).isEmpty();
+    }
+
+    @Override
+    public List<StoredObject> list() {
+        return List.copyOf(objects);
+    }
+
+    @Override
+    public void delete(StoredObject object) {
+        objects.remove(object);
+    }
+
+    /** Returns the new module's id. */
+    private long deploy(String name, String hash) {
+        long id = change(FunctionCatalog::nextVersion);
+        change(transaction -> transaction.put(
+                MODULES, hash, ModuleRecord.newBuilder().setId(id).build()));
+        objects.add(new StoredObject(ObjectName.system(hash), id));
+        change(transaction -> point(transaction, name, Code.newBuilder().setHash(hash)));
+        return id;
+    }
+
+    private void delete(String name) {
+        change(transaction -> {
+            FunctionCatalog.point(transaction, name, FunctionRecord.getDefaultInstance());
+            return true;
+        });
+    }
+
+    private static boolean point(Transaction transaction, String name, Code.Builder code) {
+        FunctionCatalog.point(
+                transaction, name, FunctionRecord.newBuilder().setCode(code).build());
+        return true;
+    }
+
+    private void collectAfter(Duration time) throws HomeUnreachable {
+        nanos += time.toNanos();
+        collector.collect(catalog.lastKnown());
+    }
+
+    private List<String> modules() {
+        return catalog.lastKnown().list(MODULES).stream().map(Entry::name).toList();
+    }
+
+    private <R> R change(Function<Transaction, R> body) {
+        return catalog.change(Deadline.after(Duration.ofSeconds(30)), body);
+    }
+
+    /** One table that stands for every group. */
+    private static final class OneTable implements GroupCalls {
+        private static final Context CONTEXT = new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL);
+
+        private final MemoryTable table = new MemoryTable();
+
+        @Override
+        public synchronized ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+            return new CatalogMachine().apply(command, table, CONTEXT);
+        }
+
+        @Override
+        public synchronized ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+            return new CatalogMachine().query(query, table, CONTEXT);
+        }
+    }
+}
