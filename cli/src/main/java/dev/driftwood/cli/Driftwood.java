@@ -14,6 +14,7 @@ import dev.driftwood.cli.client.KeyCommand;
 import dev.driftwood.cli.client.PutCommand;
 import dev.driftwood.cli.client.ReviveCommand;
 import dev.driftwood.cli.client.StatusCommand;
+import dev.driftwood.cli.client.UndeployCommand;
 import dev.driftwood.cli.client.UrlCommand;
 import dev.driftwood.cli.cluster.CertsCommand;
 import dev.driftwood.cli.cluster.DownCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BuildCommand.class,
             RunCommand.class,
             DeployCommand.class,
+            UndeployCommand.class,
             FunctionsCommand.class,
             InvokeCommand.class,
             InvocationCommand.class,

@@ -8,6 +8,10 @@ public final class Output {
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
+    public boolean isJson() {
+        return json;
+    }
+
     /** Prints {@code answer} as JSON if that was asked for, and otherwise has {@code inWords} print it. */
     public void print(Object answer, Runnable inWords) {
         if (json) {

@@ -3,6 +3,7 @@ package dev.driftwood.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cli.Output;
 import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.Response;
 import dev.driftwood.lab.host.Folders;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -18,11 +19,15 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "deploy",
         header = "Deploy a module as a function's new version.",
-        description = "Returns once it can be invoked. Invocations that were accepted earlier keep their version."
-                + " Without --read or --write, it may reach every bucket.",
+        description =
+                "Returns once it has been compiled to native code and can be invoked. Until then the older version"
+                        + " serves, and invocations that were accepted earlier keep theirs. If this command is interrupted, the"
+                        + " deployment goes on."
+                        + " Without --read or --write, it may reach every bucket.",
         footer = {"", "Example:", "  ./driftwood build hello.c -o hello.wasm && ./driftwood deploy hello hello.wasm"})
 public final class DeployCommand implements Runnable {
-    private static final Duration PREPARING_WAIT = Duration.ofMinutes(5);
+    /** A node gives up on a deployment after an hour. */
+    private static final Duration PATIENCE = Duration.ofMinutes(65);
 
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The function's name.")
     String function;
@@ -48,9 +53,12 @@ public final class DeployCommand implements Runnable {
     @Override
     public void run() {
         byte[] wasm = Folders.readBytes(module);
-        var client = connection.client().withTimeout(PREPARING_WAIT);
-        JsonNode deployed = Replies.require(client.send("PUT", target(), BodyPublishers.ofByteArray(wasm)))
-                .json();
+        var client = connection.client().withTimeout(PATIENCE);
+        var progress = new DeploymentProgress(output.isJson());
+        progress.show("Checking and preparing the module");
+        Response reply = client.send(
+                "PUT", target(), BodyPublishers.ofByteArray(wasm), progress.reader(), "Accept", "application/x-ndjson");
+        JsonNode deployed = DeploymentProgress.resultIn(Replies.require(reply).json());
         output.print(
                 deployed,
                 "Deployed " + function + ", version " + deployed.path("version").asText());

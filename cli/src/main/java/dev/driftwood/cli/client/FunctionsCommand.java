@@ -21,9 +21,12 @@ public final class FunctionsCommand implements Runnable {
     }
 
     private static void printTable(JsonNode reply) {
-        var table = new Table("FUNCTION", "VERSION");
+        var table = new Table("FUNCTION", "VERSION", "ENGINE");
         for (JsonNode function : reply.path("functions")) {
-            table.add(function.path("name").asText(), function.path("version").asText());
+            table.add(
+                    function.path("name").asText(),
+                    function.path("version").asText(),
+                    function.path("engine").asText());
         }
         table.print();
     }
