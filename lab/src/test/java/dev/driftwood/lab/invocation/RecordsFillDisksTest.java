@@ -83,6 +83,8 @@ class RecordsFillDisksTest {
         owner.delete("test/large").orThrow();
         owner.send("DELETE", "/v1/keys/" + key.path("access_key").asText()).orThrow();
         assertThat(caller.invoke("noise", "{}").status()).isIn(401, 403);
+        owner.send("DELETE", "/v1/functions/sample").orThrow();
+        assertThat(owner.invoke("sample", "{}").status()).isEqualTo(404);
         assertThat(cluster.nodes().nodes())
                 .allMatch(LabNode::isRunning)
                 .noneMatch(node -> node.log().contains("The disk is full"));
