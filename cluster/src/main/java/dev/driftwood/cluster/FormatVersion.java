@@ -17,6 +17,7 @@ public enum FormatVersion {
     V4("cbf8c1c4d820", "Blocked and suspended invocations"),
     V5("6496df2e2ef1", "Witnesses on standby"),
     V6("082f4e8ba51c", "Multipart uploads note their creator, and objects their upload"),
+    V7("555d140fa43f", "The catalog holds buckets, keys, functions and modules"),
     ;
 
     private final String fingerprint;
