@@ -1,6 +1,7 @@
 # Builds the shipped functions. docs/shipped-functions.md explains the layout.
 #
 #   make all      BUILD/functions/NAME.wasm, on codecs compiled from Debian's source packages
+#   make sdk      BUILD/sdk/libdriftwood_picture.a, which sdk/cc links into users' functions. It is part of all
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
 #
 # WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
@@ -9,28 +10,37 @@ BUILD ?= $(abspath ../build)
 FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))
 
 # The codecs of each function, in the order of linking.
-CODECS_contact_sheet := jpeg spng z webp
+READING_PICTURES := tiff jpeg spng z webp gif lcms2 ffmpeg dav1d
+CODECS_contact_sheet := $(READING_PICTURES)
 CODECS_preview := jpeg ffmpeg dav1d
 CODECS_sample := z
-CODECS_thumbnail := jpeg spng z webp
+CODECS_thumbnail := $(READING_PICTURES) avif aom
 CODECS_transcode := FLAC opusenc opus mp3lame
 
 # Codecs whose headers another codec needs, further files of a recipe, and libraries that are not named after their codec.
+NEEDS_avif := aom
 NEEDS_ffmpeg := dav1d
 NEEDS_spng := z
 NEEDS_opusenc := opus
+NEEDS_tiff := z jpeg
+EXTRAS_aom := codecs/no_setjmp/setjmp.h
+EXTRAS_avif := codecs/no_clock.h
+EXTRAS_lcms2 := codecs/no_clock.h
+EXTRAS_tiff := codecs/no_setjmp/setjmp.h
 EXTRAS_dav1d := codecs/single_thread/pthread.h
 EXTRAS_opusenc := codecs/inner_product.h
 LIBRARIES_ffmpeg := avformat avcodec swresample avutil
+LIBRARIES_webp := webpmux webpdemux webp
 libraries = $(foreach codec,$(CODECS_$1),$(addprefix -l,$(or $(LIBRARIES_$(codec)),$(codec))))
 
 # The codecs whose headers each folder of media/ includes.
 INCLUDES_clip := ffmpeg
-INCLUDES_picture := jpeg spng webp
+INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := FLAC opusenc opus mp3lame
 
-.PHONY: all native
-all: $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
+.PHONY: all sdk native
+all: sdk $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
+sdk: $(BUILD)/sdk/libdriftwood_picture.a
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
@@ -48,8 +58,8 @@ $(foreach codec,$(CODECS),$(eval PREFIX_$(codec) := $(CACHE)/$(codec)-$(call has
 prefixes = $(foreach codec,$1,$(PREFIX_$(codec)))
 
 define codec_rule
-$(PREFIX_$1): | $(PREFIX_$(NEEDS_$1))
-	+NEEDS='$(PREFIX_$(NEEDS_$1))' codecs/build $1 '$$@'
+$(PREFIX_$1): | $(call prefixes,$(NEEDS_$1))
+	+NEEDS='$(call prefixes,$(NEEDS_$1))' codecs/build $1 '$$@'
 endef
 $(foreach codec,$(CODECS),$(eval $(call codec_rule,$(codec))))
 
@@ -84,6 +94,13 @@ $(BUILD)/functions/%.wasm: shipped/%.c $(WASM)/libmedia.a $(RULES) | $$(call pre
 	sdk/cc $(CFLAGS) $(patsubst %,-isystem %/include,$|) $< $(WASM)/libmedia.a \
 	  $(patsubst %,-L%/lib,$|) $(call libraries,$*) -o $@
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
+
+# The picture library of the SDK is one archive, which holds its codecs too.
+$(BUILD)/sdk/libdriftwood_picture.a: $(filter $(WASM)/media/io/% $(WASM)/media/picture/%,$(MEDIA:%=$(WASM)/%)) \
+    | $(call prefixes,$(CODECS_thumbnail))
+	mkdir -p $(@D)
+	rm -f $@ && llvm-ar-19 qcsL $@ $^ $(patsubst %,%/lib/*.a,$|)
+	cat $(patsubst %,%/copyright,$|) >$(@:.a=.copyright)
 
 # What the history checker and the benchmarks deploy.
 $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm: $(BUILD)/%.wasm: %.c $(RULES)

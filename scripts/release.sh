@@ -11,6 +11,7 @@ cp -r "$root/release" "$staging/$name"
 mkdir "$staging/$name"/{lib,functions}
 cp -t "$staging/$name/lib" "$jars"/*.jar "$root/jvm.options" "$root/scripts/size_node.sh"
 cp -rt "$staging/$name/functions" "$build"/functions/*.{wasm,copyright} "$root"/functions/{sdk,examples}
+cp -t "$staging/$name/functions/sdk" "$build"/sdk/libdriftwood_picture.{a,copyright}
 cp -rt "$staging/$name" "$root"/{LICENSE,NOTICE,CHANGELOG.md,SECURITY.md,docs,journal}
 tar -C "$staging" --owner=0 --group=0 --mode=go-w,a+rX --sort=name -czf "$build/$name.tar.gz" "$name"
 echo "$build/$name.tar.gz"

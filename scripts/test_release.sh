@@ -21,6 +21,10 @@ mkdir -p local/books && printf 'one\ntwo\n' >local/books/short && echo /books/sh
 bin/driftwood build functions/examples/count.c -o count.wasm
 bin/driftwood run count.wasm --objects local '{"argv": ["count", "/books/index", "/books/total"]}' >/dev/null
 [ -s local/books/total ]
+bin/driftwood build functions/examples/banner.c -o banner.wasm
+cp docs/console.png local/books/cover
+bin/driftwood run banner.wasm --objects local '{"source": "books/cover", "banner": "books/b.jpg", "icon": "books/i.png"}'
+djpeg -strict local/books/b.jpg >/dev/null
 
 subnet=127.254.$((RANDOM % 256))
 bin/driftwood certs "s1=$subnet.1" "s2=$subnet.2" "s3=$subnet.3" >/dev/null

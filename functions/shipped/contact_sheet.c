@@ -7,12 +7,13 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
-#include "io/output.h"
 #include "io/reader.h"
-#include "picture/picture.h"
+#include "picture/encoding.h"
 
 enum { MAX_PHOTOS = 64, MAX_LIST_BYTES = 128 << 10, MAX_TILE_SIDE = 1024 };
 enum { TILE_QUALITY = 95, BACKGROUND_GREY = 32 };
+
+static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
 
 static bool is_list_of_names(const dw_json *list) {
   if (list == NULL || list->type != DW_ARRAY || list->count < 1 || list->count > MAX_PHOTOS) return false;
@@ -49,8 +50,9 @@ static picture lay_out(buffer tiles[], int count, int side) {
 }
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "live_state_kib");
+  DW_ALLOW_ARGS("source", "output", "max_side", "format", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
+  const picture_encoder *encoder = encoder_for(output, dw_arg_string_or("format", NULL), ENCODERS);
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_TILE_SIDE)};
   dw_live_state live = dw_live_state_fill();
 
@@ -61,8 +63,8 @@ int main(void) {
     tiles[count++] = jpeg_encode(&tile, TILE_QUALITY);
   }
   picture sheet = lay_out(tiles, count, framing.max_side);
-  buffer encoded = jpeg_encode(&sheet, DEFAULT_QUALITY);
-  save_media(output, &encoded);
+  buffer encoded = encoder->encode(&sheet, encoder->usual_quality);
+  dw_write_typed(output, encoded.bytes, encoded.length, encoder->content_type);
 
   dw_live_state_check(live);
   printf("{\"photos\": %d, \"width\": %d, \"height\": %d, \"bytes\": %zu}", count, sheet.width, sheet.height,

@@ -5,7 +5,7 @@
 #include "clip/frame.h"
 #include "clip/mp4.h"
 #include "io/ffmpeg.h"
-#include "picture/decoders.h"
+#include "picture/framing.h"
 
 enum { MAX_FRAME_PIXELS = 4096 * 2304 };
 

@@ -5,6 +5,9 @@
 // jpeglib.h needs stdio.h first.
 #include <jpeglib.h>
 
+// Some cameras pad before a marker. More than this may be picture data that the decoder lost track of.
+enum { MAX_STRAY_BYTES = 64 };
+
 typedef struct {
   struct jpeg_error_mgr manager;
   const char *subject;
@@ -12,3 +15,6 @@ typedef struct {
 
 // `subject` names the picture in messages.
 struct jpeg_error_mgr *jpeg_errors_init(jpeg_errors *self, const char *subject);
+
+// Call it at each scan.
+void jpeg_require_few_scans(j_decompress_ptr jpeg);

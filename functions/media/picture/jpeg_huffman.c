@@ -2,7 +2,9 @@
 
 #include <jerror.h>
 
-void huffman_code_init(huffman_code *self, j_decompress_ptr jpeg, const JHUFF_TBL *table) {
+void huffman_code_init(huffman_code *self, j_decompress_ptr jpeg, JHUFF_TBL *const tables[], int number) {
+  if (number >= NUM_HUFF_TBLS || tables[number] == NULL) ERREXIT1(jpeg, JERR_NO_HUFF_TABLE, number);
+  const JHUFF_TBL *table = tables[number];
   *self = (huffman_code){0};
   memcpy(self->values, table->huffval, sizeof self->values);
   uint32_t code = 0, index = 0;
@@ -32,18 +34,26 @@ symbol huffman_peek_long(const huffman_code *self, uint64_t word) {
   return NO_SYMBOL;
 }
 
-void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, const JHUFF_TBL *table) {
-  huffman_code_init(&self->code, jpeg, table);
+void huffman_skips_init(huffman_skips *self, j_decompress_ptr jpeg, int number) {
+  huffman_code_init(&self->code, jpeg, jpeg->ac_huff_tbl_ptrs, number);
   for (uint64_t index = 0; index < 1 << SKIP_BITS; index++) {
     unsigned used = 0, covered = 0;
     while (used < SKIP_BITS && covered < DCTSIZE2 - 16) {
-      symbol run = huffman_peek(&self->code, index << (64 - SKIP_BITS) << used);
-      if (run == NO_SYMBOL || used + code_bits(run) > SKIP_BITS ||
-          used + code_bits(run) + value_bits(run) > MAX_SKIP_BITS)
+      symbol next = huffman_peek(&self->code, index << (64 - SKIP_BITS) << used);
+      if (next == NO_SYMBOL || used + code_bits(next) > SKIP_BITS ||
+          used + code_bits(next) + value_bits(next) > MAX_SKIP_BITS)
         break;
-      used += code_bits(run) + value_bits(run);
-      covered += ends_block(run) ? ENDS_BLOCK : coefficients_in(run);
+      used += code_bits(next) + value_bits(next);
+      covered += ends_block(next) ? ENDS_BLOCK : coefficients_in(next);
     }
     self->skips[index] = (used == 0 ? DCTSIZE2 : covered) << 8 | used;
+  }
+}
+
+void huffman_runs_init(huffman_runs *self, const huffman_code *code) {
+  for (uint64_t index = 0; index < 1 << RUN_BITS; index++) {
+    symbol next = huffman_peek(code, index << (64 - RUN_BITS));
+    bool fits = next != NO_SYMBOL && code_bits(next) <= RUN_BITS && code_bits(next) + value_bits(next) <= MAX_RUN_BITS;
+    self->short_runs[index] = fits ? run_of(next) : 0;
   }
 }

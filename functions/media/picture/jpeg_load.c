@@ -1,14 +1,8 @@
-#include <driftwood.h>
-#include <stdlib.h>
-#include <string.h>
+#include <math.h>
 
-#include "picture/decoders.h"
-#include "picture/jpeg_averages.h"
-#include "picture/jpeg_errors.h"
-#include "picture/jpeg_skim.h"
+#include "picture/jpeg_scan.h"
 
-// Encoders write about ten scans. Each costs a pass over the picture, however few bytes it has.
-enum { MAX_SCANS = 64, EXIF_MARKER = JPEG_APP0 + 1, MAX_MARKER_BYTES = 0xFFFF };
+enum { EXIF_MARKER = JPEG_APP0 + 1, PROFILE_MARKER = JPEG_APP0 + 2, MAX_MARKER_BYTES = 0xFFFF };
 
 // Hands libjpeg the reader's window, without a copy.
 typedef struct {
@@ -39,69 +33,98 @@ static orientation find_orientation(j_decompress_ptr jpeg) {
   return (orientation){0};
 }
 
-// Has the inverse DCT do as much of the shrinking as it can, and returns what is left to do.
-static resizing shrink_while_decoding(j_decompress_ptr jpeg, resizing plan) {
-  int by = DCTSIZE;
-  while (by > 1 && (plan.x.end - plan.x.start < plan.width * by || plan.y.end - plan.y.start < plan.height * by)) {
-    by /= 2;
-  }
-  jpeg->scale_num = 1;
-  jpeg->scale_denom = by;
-  return (resizing){
-      {plan.x.start / by, plan.x.end / by}, {plan.y.start / by, plan.y.end / by}, plan.width, plan.height};
+typedef struct {
+  struct jpeg_decompress_struct jpeg;
+  jpeg_errors errors;
+  jpeg_source input;
+} jpeg_file;
+
+static picture_header jpeg_open(jpeg_file *self, reader *source, bool wants_profile) {
+  j_decompress_ptr jpeg = &self->jpeg;
+  jpeg->err = jpeg_errors_init(&self->errors, source->key);
+  jpeg_create_decompress(jpeg);
+  self->input =
+      (jpeg_source){{NULL, 0, do_nothing, fill_input, skip_input, jpeg_resync_to_restart, do_nothing}, source};
+  jpeg->src = &self->input.manager;
+  jpeg_save_markers(jpeg, EXIF_MARKER, MAX_MARKER_BYTES);
+  if (wants_profile) jpeg_save_markers(jpeg, PROFILE_MARKER, MAX_MARKER_BYTES);
+  jpeg_read_header(jpeg, TRUE);
+  return (picture_header){"jpeg", jpeg->image_width, jpeg->image_height, .orientation = find_orientation(jpeg)};
 }
 
-// No row of a progressive picture is final before its last scan.
-static void read_all_scans(j_decompress_ptr jpeg, const char *key) {
-  bool only_averages = jpeg->progressive_mode && jpeg->scale_denom == DCTSIZE;
-  if (only_averages) jpeg_store_only_averages(jpeg);
+picture_header jpeg_probe(reader *source) {
+  jpeg_file file = {0};
+  picture_header header = jpeg_open(&file, source, false);
+  jpeg_destroy_decompress(&file.jpeg);
+  return header;
+}
+
+static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *source) {
+  J_COLOR_SPACE space = jpeg->out_color_space;
+  if (space != JCS_GRAYSCALE && space != JCS_RGB && space != JCS_CMYK) {
+    dw_fail("bad_media", "%s is an unsupported JPEG: it is neither grey, RGB nor CMYK", source->key);
+  }
+  uint8_t *profile = NULL;
+  unsigned length = 0;
+  jpeg_read_icc_profile(jpeg, &profile, &length);
+  colour_model model = space == JCS_GRAYSCALE ? GREY_MODEL : space == JCS_RGB ? RGB_MODEL : CMYK_MODEL;
+  colour_transform *transform = colour_transform_from_profile(profile, length, model);
+  free(profile);
+  return transform;
+}
+
+static void decode_plain(j_decompress_ptr jpeg, const reader *source, decoding *decoding) {
+  jpeg_scan *scan = dw_alloc(sizeof *scan);
+  scan->jpeg = jpeg;
+  scan->source = source;
+  jpeg_components_init(scan->components, jpeg, decoding);
+  (jpeg->progressive_mode ? jpeg_read_progressive : jpeg_read_sequential)(scan, decoding);
+  jpeg_components_free(scan->components, jpeg->num_components);
+  free(scan);
+}
+
+// No row of a picture that has several scans is final before the last one.
+static void start_after_all_scans(j_decompress_ptr jpeg) {
   jpeg->buffered_image = TRUE;
   jpeg_start_decompress(jpeg);
-  for (int reached; (reached = jpeg_consume_input(jpeg)) != JPEG_REACHED_EOI;) {
-    if (jpeg->input_scan_number > MAX_SCANS)
-      dw_fail("bad_media", "%s is an unsupported JPEG: it has over %d scans", key, MAX_SCANS);
-    if (reached == JPEG_REACHED_SOS && only_averages && jpeg->Ss > 0) jpeg_skip_scan(jpeg);
-  }
+  while (jpeg_consume_input(jpeg) != JPEG_REACHED_EOI) jpeg_require_few_scans(jpeg);
   jpeg_start_output(jpeg, jpeg->input_scan_number);
 }
 
-static picture decode_and_resize(j_decompress_ptr jpeg, resizing plan, const char *key) {
+// libjpeg decodes the rare kinds: arithmetic codes, RGB, CMYK, and unusual arrangements of scans and tables.
+static void decode_rare(j_decompress_ptr jpeg, decoding *decoding) {
+  demand wanted = decoding_demand(decoding, 0);
+  jpeg->scale_num = fmin(DCTSIZE, floor(DCTSIZE * fmax(wanted.x_scale, wanted.y_scale)) + 1);
+  jpeg->scale_denom = DCTSIZE;
   if (jpeg_has_multiple_scans(jpeg)) {
-    read_all_scans(jpeg, key);
+    start_after_all_scans(jpeg);
   } else {
     jpeg_start_decompress(jpeg);
   }
-  resizer *resizer = resizer_new(plan, jpeg->output_width, jpeg->output_height, jpeg->output_components);
+  double scale = (double)jpeg->scale_num / DCTSIZE;
+  sample_grid grid = {jpeg->output_width, jpeg->output_height, scale, scale, 0, 0};
+  decoding_expect_rows(decoding, jpeg->output_components, grid);
   uint8_t *row = allocate(jpeg->output_width, jpeg->output_components);
   while (jpeg->output_scanline < jpeg->output_height) {
     jpeg_read_scanlines(jpeg, &row, 1);
-    resizer_push(resizer, row);
+    decoding_push(decoding, 0, row);
   }
   free(row);
   // Damage in the middle of a scan often shows only as bytes left over at its end.
   if (!jpeg->buffered_image) jpeg_finish_decompress(jpeg);
-  return resizer_finish(resizer);
 }
 
-picture jpeg_load(reader *source, const framing *framing) {
-  jpeg_errors errors;
-  jpeg_source input = {{NULL, 0, do_nothing, fill_input, skip_input, jpeg_resync_to_restart, do_nothing}, source};
-  struct jpeg_decompress_struct jpeg = {.err = jpeg_errors_init(&errors, source->key)};
-  jpeg_create_decompress(&jpeg);
-  jpeg.src = &input.manager;
-  jpeg_save_markers(&jpeg, EXIF_MARKER, MAX_MARKER_BYTES);
-  jpeg_read_header(&jpeg, TRUE);
-  require_decodable_size(source, jpeg.image_width, jpeg.image_height, MAX_JPEG_PIXELS);
-  if (jpeg.out_color_space != JCS_GRAYSCALE && jpeg.out_color_space != JCS_RGB) {
-    dw_fail("bad_media", "%s is an unsupported JPEG: it is neither RGB nor grey", source->key);
+void jpeg_load(reader *source, decoding *decoding) {
+  jpeg_file file = {0};
+  j_decompress_ptr jpeg = &file.jpeg;
+  picture_header header = jpeg_open(&file, source, true);
+  decoding_start(decoding, &header, MAX_JPEG_PIXELS);
+  decoding_set_colours(decoding, transform_of(jpeg, source));
+  if (jpeg_is_plain_sequential(jpeg) || jpeg_is_plain_progressive(jpeg)) {
+    decode_plain(jpeg, source, decoding);
+  } else {
+    decode_rare(jpeg, decoding);
   }
-
-  orientation orientation = find_orientation(&jpeg);
-  resizing plan =
-      shrink_while_decoding(&jpeg, plan_resizing(jpeg.image_width, jpeg.image_height, orientation, framing));
-  bool skims = jpeg.scale_denom == DCTSIZE && jpeg_can_skim(&jpeg);
-  picture result = skims ? jpeg_skim(&jpeg, plan) : decode_and_resize(&jpeg, plan, source->key);
-  jpeg_destroy_decompress(&jpeg);
-  picture_turn_upright(&result, orientation);
-  return result;
+  jpeg_destroy_decompress(jpeg);
+  decoding_end_frame(decoding, 0);
 }

@@ -1,10 +1,13 @@
 // JPEG to and from bytes in memory.
 
-#include "picture/jpeg_errors.h"
-#include "picture/picture.h"
+#include <string.h>
 
-// From this quality on, halving the colour's resolution would be the largest loss.
-enum { FULL_COLOUR_QUALITY = 90, OUTPUT_STEP_BYTES = 16 << 10 };
+#include "picture/encoding.h"
+#include "picture/jpeg_errors.h"
+
+enum { OUTPUT_STEP_BYTES = 16 << 10 };
+
+const picture_encoder JPEG_ENCODER = {"jpeg", "image/jpeg", DEFAULT_QUALITY, jpeg_encode};
 
 typedef struct {
   struct jpeg_destination_mgr manager;
@@ -39,13 +42,48 @@ buffer jpeg_encode(picture *self, int quality) {
   jpeg.in_color_space = self->layout == GREY ? JCS_GRAYSCALE : JCS_RGB;
   jpeg_set_defaults(&jpeg);
   jpeg_set_quality(&jpeg, quality, TRUE);
-  if (quality >= FULL_COLOUR_QUALITY) jpeg.comp_info[0].h_samp_factor = jpeg.comp_info[0].v_samp_factor = 1;
+  if (!jpeg_halves_colour(quality)) jpeg.comp_info[0].h_samp_factor = jpeg.comp_info[0].v_samp_factor = 1;
 
   jpeg_start_compress(&jpeg, TRUE);
   for (int y = 0; y < self->height; y++) jpeg_write_scanlines(&jpeg, (JSAMPROW[]){picture_row(self, y)}, 1);
   jpeg_finish_compress(&jpeg);
   jpeg_destroy_compress(&jpeg);
   picture_free(self);
+  return output.encoded;
+}
+
+buffer jpeg_encode_planes(picture planes[RGB], int quality) {
+  jpeg_errors errors;
+  jpeg_destination output = {.manager = {NULL, 0, offer_room, take_full_step, take_last_step}};
+  struct jpeg_compress_struct jpeg = {.err = jpeg_errors_init(&errors, "the output")};
+  jpeg_create_compress(&jpeg);
+  jpeg.dest = &output.manager;
+  jpeg.image_width = planes[0].width;
+  jpeg.image_height = planes[0].height;
+  jpeg.input_components = RGB;
+  jpeg.in_color_space = JCS_YCbCr;
+  jpeg_set_defaults(&jpeg);
+  jpeg_set_quality(&jpeg, quality, TRUE);
+  jpeg.raw_data_in = TRUE;
+
+  jpeg_start_compress(&jpeg, TRUE);
+  JSAMPARRAY bands[RGB];
+  for (int c = 0; c < RGB; c++) {
+    bands[c] = jpeg.mem->alloc_sarray((j_common_ptr)&jpeg, JPOOL_IMAGE, planes[c].width + DCTSIZE, 2 * DCTSIZE);
+  }
+  for (int top = 0; top < planes[0].height; top += 2 * DCTSIZE) {
+    for (int c = 0; c < RGB; c++) {
+      int shift = c > 0, width = planes[c].width;
+      for (int row = 0, y = top >> shift; row < 2 * DCTSIZE >> shift; row++, y++) {
+        memcpy(bands[c][row], picture_row(&planes[c], y < planes[c].height ? y : planes[c].height - 1), width);
+        memset(bands[c][row] + width, bands[c][row][width - 1], DCTSIZE);
+      }
+    }
+    jpeg_write_raw_data(&jpeg, bands, 2 * DCTSIZE);
+  }
+  jpeg_finish_compress(&jpeg);
+  jpeg_destroy_compress(&jpeg);
+  for (int c = 0; c < RGB; c++) picture_free(&planes[c]);
   return output.encoded;
 }
 

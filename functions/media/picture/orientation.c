@@ -36,10 +36,13 @@ static uint32_t tag_value(const uint8_t *tiff, size_t length) {
   return 0;
 }
 
+orientation orientation_from_tag(uint32_t value) {
+  return BY_TAG_VALUE[value < sizeof BY_TAG_VALUE / sizeof *BY_TAG_VALUE ? value : 0];
+}
+
 orientation orientation_from_exif(const uint8_t *exif, size_t length) {
   size_t prefix = length >= PREFIX_BYTES && memcmp(exif, "Exif\0", PREFIX_BYTES) == 0 ? PREFIX_BYTES : 0;
-  uint32_t value = tag_value(exif + prefix, length - prefix);
-  return BY_TAG_VALUE[value < sizeof BY_TAG_VALUE / sizeof *BY_TAG_VALUE ? value : 0];
+  return orientation_from_tag(tag_value(exif + prefix, length - prefix));
 }
 
 int orientation_stored_side(orientation self, int seen_side) {
@@ -50,16 +53,31 @@ int orientation_stored_side(orientation self, int seen_side) {
   return mirrored ? OPPOSITE[side] : side;
 }
 
+// Inlined once for each layout.
+static inline __attribute__((always_inline)) void gather(uint8_t *to, const uint8_t *from, ptrdiff_t step, int count,
+                                                         layout layout) {
+  for (int x = 0; x < count; x++, to += layout, from += step) memcpy(to, from, layout);
+}
+
 void picture_turn_upright(picture *self, orientation turn) {
+  // Transposing reads down a column, so it is done in strips whose rows stay in the cache.
+  enum { STRIP_PIXELS = 128 };
   if (!turn.mirror_x && !turn.mirror_y && !turn.transpose) return;
   int width = self->width, height = self->height, bytes = self->layout;
+  const uint8_t *corner = picture_row(self, turn.mirror_y ? height - 1 : 0) + (turn.mirror_x ? width - 1 : 0) * bytes;
+  ptrdiff_t along_row = turn.mirror_x ? -bytes : bytes, along_column = (turn.mirror_y ? -bytes : bytes) * width;
+  ptrdiff_t across = turn.transpose ? along_column : along_row, down = turn.transpose ? along_row : along_column;
   picture upright = turn.transpose ? picture_new(height, width, bytes) : picture_new(width, height, bytes);
-  for (int y = 0; y < height; y++) {
-    const uint8_t *from = picture_row(self, turn.mirror_y ? height - 1 - y : y);
-    for (int x = 0; x < width; x++) {
-      const uint8_t *pixel = from + (turn.mirror_x ? width - 1 - x : x) * bytes;
-      uint8_t *to = turn.transpose ? picture_row(&upright, x) + y * bytes : picture_row(&upright, y) + x * bytes;
-      for (int c = 0; c < bytes; c++) to[c] = pixel[c];
+  for (int x = 0; x < upright.width; x += STRIP_PIXELS) {
+    int count = upright.width - x < STRIP_PIXELS ? upright.width - x : STRIP_PIXELS;
+    for (int y = 0; y < upright.height; y++) {
+      uint8_t *to = picture_row(&upright, y) + x * bytes;
+      const uint8_t *from = corner + y * down + x * across;
+      switch (self->layout) {
+        case GREY: gather(to, from, across, count, GREY); break;
+        case RGB: gather(to, from, across, count, RGB); break;
+        case RGBA: gather(to, from, across, count, RGBA); break;
+      }
     }
   }
   picture_free(self);

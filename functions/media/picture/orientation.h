@@ -10,6 +10,9 @@ typedef struct {
   bool mirror_x, mirror_y, transpose;
 } orientation;
 
+// The meaning of a value of the orientation tag of TIFF and EXIF. One that has none means upright.
+orientation orientation_from_tag(uint32_t value);
+
 // Reads the tag from a block of EXIF data. Damaged or missing metadata means upright.
 orientation orientation_from_exif(const uint8_t *exif, size_t length);
 

@@ -3,6 +3,8 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "io/bytes.h"
+
 picture picture_new(int width, int height, layout layout) {
   return (picture){width, height, layout, allocate(height, (size_t)width * layout)};
 }
@@ -39,4 +41,18 @@ void picture_to_rgb(picture *self) {
   picture_draw(&canvas, self, 0, 0);
   picture_free(self);
   *self = canvas;
+}
+
+void premultiply(uint8_t *pixel, size_t count) {
+  for (; count > 0; count--, pixel += RGBA) {
+    if (pixel[3] == 255) continue;
+    for (int c = 0; c < RGB; c++) pixel[c] = (pixel[c] * pixel[3] + 127) / 255;
+  }
+}
+
+void unpremultiply(uint8_t *pixel, size_t count) {
+  for (; count > 0; count--, pixel += RGBA) {
+    if (pixel[3] == 0 || pixel[3] == 255) continue;
+    for (int c = 0; c < RGB; c++) pixel[c] = clamp_to_byte((pixel[c] * 255 + pixel[3] / 2) / pixel[3]);
+  }
 }

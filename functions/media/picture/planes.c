@@ -10,7 +10,20 @@ resizing plan_for_plane(resizing plan, double x_share, double y_share) {
   return plan;
 }
 
+static picture interleave(picture planes[RGB], bool full_range) {
+  picture result = picture_new(planes[0].width, planes[0].height, RGB);
+  for (int plane = 0; plane < RGB; plane++) {
+    for (size_t i = 0; i < (size_t)result.width * result.height; i++) {
+      int sample = planes[plane].pixels[i];
+      result.pixels[i * RGB + (plane + 1) % RGB] = full_range ? sample : clamp_to_byte((sample - 16) * 255 / 219);
+    }
+    picture_free(&planes[plane]);
+  }
+  return result;
+}
+
 picture planes_to_rgb(picture planes[RGB], colour_standard standard) {
+  if (standard.red == 0) return interleave(planes, standard.full_range);
   double red = standard.red, blue = standard.blue, green = 1 - red - blue;
   double chroma = 2 * ONE * (standard.full_range ? 1 : 255 / 224.0);
   int black = standard.full_range ? 0 : 16, from_luma = ONE * (standard.full_range ? 1 : 255 / 219.0);

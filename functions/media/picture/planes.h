@@ -7,7 +7,7 @@
 #include "picture/resizer.h"
 
 typedef struct {
-  double red, blue;  // Their shares of the brightness.
+  double red, blue;  // Their shares of the brightness. Zeros mean that the planes are green, blue and red themselves.
   bool full_range;
 } colour_standard;
 

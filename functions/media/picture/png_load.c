@@ -2,7 +2,7 @@
 #include <spng.h>
 #include <stdlib.h>
 
-#include "picture/decoders.h"
+#include "picture/decoding.h"
 
 // Text and colour profiles are compressed, so a small file could claim gigabytes of them.
 enum { MAX_METADATA_BYTES = 16 << 20 };
@@ -24,49 +24,61 @@ static orientation find_orientation(spng_ctx *png) {
   return orientation_from_exif((const uint8_t *)exif.data, exif.length);
 }
 
-static layout layout_of(spng_ctx *png, const struct spng_ihdr *header) {
-  struct spng_trns transparent_colours;
-  bool has_alpha = header->color_type == SPNG_COLOR_TYPE_TRUECOLOR_ALPHA ||
-                   header->color_type == SPNG_COLOR_TYPE_GRAYSCALE_ALPHA ||
-                   spng_get_trns(png, &transparent_colours) == SPNG_OK;
-  return has_alpha ? RGBA : RGB;
+static bool is_grey(const struct spng_ihdr *header) {
+  return header->color_type == SPNG_COLOR_TYPE_GRAYSCALE || header->color_type == SPNG_COLOR_TYPE_GRAYSCALE_ALPHA;
 }
 
-static void premultiply(uint8_t *pixel, int width) {
-  for (int x = 0; x < width; x++, pixel += RGBA) {
-    if (pixel[3] == 255) continue;
-    for (int c = 0; c < RGB; c++) pixel[c] = (pixel[c] * pixel[3] + 127) / 255;
-  }
-}
-
-picture png_load(reader *source, const framing *framing) {
+static spng_ctx *open_png(reader *source, struct spng_ihdr *stored, picture_header *header) {
   spng_ctx *png = spng_ctx_new(0);
   spng_set_chunk_limits(png, MAX_METADATA_BYTES, MAX_METADATA_BYTES);
   check(source, spng_set_png_stream(png, read_input, source));
-  struct spng_ihdr header;
-  check(source, spng_get_ihdr(png, &header));
-  require_decodable_size(source, header.width, header.height, MAX_FULLY_DECODED_PIXELS);
+  check(source, spng_get_ihdr(png, stored));
+  struct spng_trns transparent_colours;
+  *header = (picture_header){
+      .format = "png",
+      .width = stored->width,
+      .height = stored->height,
+      .orientation = find_orientation(png),
+      .has_alpha = stored->color_type == SPNG_COLOR_TYPE_TRUECOLOR_ALPHA ||
+                   stored->color_type == SPNG_COLOR_TYPE_GRAYSCALE_ALPHA ||
+                   spng_get_trns(png, &transparent_colours) == SPNG_OK,
+  };
+  return png;
+}
 
-  orientation orientation = find_orientation(png);
-  layout layout = layout_of(png, &header);
-  resizing plan = plan_resizing(header.width, header.height, orientation, framing);
-  resizer *resizer = resizer_new(plan, header.width, header.height, layout);
+picture_header png_probe(reader *source) {
+  struct spng_ihdr stored;
+  picture_header header;
+  spng_ctx_free(open_png(source, &stored, &header));
+  return header;
+}
+
+void png_load(reader *source, decoding *decoding) {
+  struct spng_ihdr stored;
+  picture_header header;
+  spng_ctx *png = open_png(source, &stored, &header);
+  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  struct spng_iccp iccp;
+  if (spng_get_iccp(png, &iccp) == SPNG_OK) {
+    colour_model model = is_grey(&stored) ? GREY_MODEL : RGB_MODEL;
+    decoding_set_colours(decoding, colour_transform_from_profile((uint8_t *)iccp.profile, iccp.profile_len, model));
+  }
+  layout layout = header.has_alpha ? RGBA : is_grey(&stored) && stored.bit_depth <= 8 ? GREY : RGB;
+  int format = layout == RGBA ? SPNG_FMT_RGBA8 : layout == RGB ? SPNG_FMT_RGB8 : SPNG_FMT_G8;
+  decoding_expect_rows(decoding, layout, whole_grid(header.width, header.height));
 
   // An interlaced picture spreads each row over seven passes, so only a plain one can stream.
-  bool streams = header.interlace_method == SPNG_INTERLACE_NONE;
+  bool streams = stored.interlace_method == SPNG_INTERLACE_NONE;
   picture held = picture_new(header.width, streams ? 1 : header.height, layout);
-  check(source, spng_decode_image(png, held.pixels, picture_stride(&held) * held.height,
-                                  layout == RGBA ? SPNG_FMT_RGBA8 : SPNG_FMT_RGB8,
+  check(source, spng_decode_image(png, held.pixels, picture_stride(&held) * held.height, format,
                                   SPNG_DECODE_TRNS | (streams ? SPNG_DECODE_PROGRESSIVE : 0)));
   for (uint32_t y = 0; y < header.height; y++) {
     uint8_t *row = picture_row(&held, streams ? 0 : y);
     if (streams) check(source, spng_decode_row(png, row, picture_stride(&held)));
     if (layout == RGBA) premultiply(row, header.width);
-    resizer_push(resizer, row);
+    decoding_push(decoding, 0, row);
   }
   picture_free(&held);
   spng_ctx_free(png);
-  picture result = resizer_finish(resizer);
-  picture_turn_upright(&result, orientation);
-  return result;
+  decoding_end_frame(decoding, 0);
 }

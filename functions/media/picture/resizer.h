@@ -1,6 +1,5 @@
-// Resamples a picture that arrives one row at a time, with a Catmull-Rom filter that widens with the
-// shrink factor, so that every source pixel counts and fine patterns do not alias. It holds the
-// result and the sums of a few rows, never the source.
+// Resamples a picture that arrives one row at a time, with a Lanczos filter that widens with the shrink factor, so
+// that every source pixel counts and fine patterns do not alias. It holds the result and a few rows, never the source.
 //
 // The arithmetic is exact, so native and WebAssembly builds give the same bytes.
 #pragma once

@@ -1,56 +1,83 @@
-#include <driftwood.h>
 #include <math.h>
-#include <string.h>
 #include <webp/decode.h>
+#include <webp/demux.h>
 
 #include "io/bytes.h"
-#include "picture/decoders.h"
+#include "picture/decoding.h"
 
-// A WebP file is "RIFF" | size (4) | "WEBP" | chunks, and a chunk is name (4) | size (4) | data,
-// padded to an even size. An extended file begins with a "VP8X" chunk, whose first byte has flags.
-enum { FILE_HEADER_BYTES = 12, CHUNK_HEADER_BYTES = 8, EXIF_FLAG = 0x08, MAX_CHUNKS = 16, MAX_EXIF_BYTES = 4096 };
+// libwebp's own parser of chunks wants the whole file in memory, so we walk them here:
+//
+//   file   "RIFF" | size (4) | "WEBP" | chunks
+//   chunk  name (4) | size (4) | data, padded to an even size
+//   VP8X   flags (1) | ...           comes first, if there is more than pixels
+//   ANIM   background (4) | plays (2)
+//   ANMF   position and size (12) | duration in ms (3) | ...
+enum { FILE_HEADER_BYTES = 12, CHUNK_HEADER_BYTES = 8, MAX_CHUNKS = 1 << 16 };
+enum { MAX_EXIF_BYTES = 4096, MAX_PROFILE_BYTES = 4 << 20, FEATURES_BYTES = 32 };
 
 // libwebp shrinks by averaging, which aliases a little. So it stops short, and our filter finishes.
-enum { OVERSAMPLING = 2 };
-
-// The metadata comes after the pixels, but the crop depends on it.
-static orientation find_orientation(reader *source) {
-  uint8_t header[CHUNK_HEADER_BYTES + 1];
-  source->position = FILE_HEADER_BYTES;
-  reader_read_exactly(source, header, sizeof header);
-  if (memcmp(header, "VP8X", 4) != 0 || !(header[CHUNK_HEADER_BYTES] & EXIF_FLAG)) return (orientation){0};
-  source->position = FILE_HEADER_BYTES;
-  for (int i = 0; i < MAX_CHUNKS && reader_read(source, header, CHUNK_HEADER_BYTES) == CHUNK_HEADER_BYTES; i++) {
-    uint32_t size = little32(header + 4);
-    if (memcmp(header, "EXIF", 4) == 0) {
-      uint8_t exif[MAX_EXIF_BYTES];
-      return orientation_from_exif(exif, reader_read(source, exif, size < sizeof exif ? size : sizeof exif));
-    }
-    source->position += (int64_t)size + size % 2;
-  }
-  return (orientation){0};
-}
+enum { OVERSAMPLING = 3 };
 
 static void check(const reader *source, VP8StatusCode status) {
   if (status == VP8_STATUS_OUT_OF_MEMORY) dw_fail("memory_limit", "%s needs too much memory", source->key);
   if (status == VP8_STATUS_NOT_ENOUGH_DATA) reader_fail_truncated(source);
-  if (status != VP8_STATUS_OK)
+  if (status != VP8_STATUS_OK) {
     dw_fail("bad_media", "%s is a corrupt WebP: the decoder gave status %d", source->key, status);
+  }
 }
 
-// Has libwebp crop and shrink one axis, and moves `wanted` into the pixels that it will produce.
-static void shrink_axis(span *wanted, int output_size, int *crop_start, int *crop_size, int *scaled_size) {
-  *crop_start = (int)wanted->start & ~1;  // Colour has half the resolution.
-  *crop_size = ceil(wanted->end) - *crop_start;
-  *scaled_size = fmin(*crop_size, OVERSAMPLING * output_size + 2);
-  double scale = (double)*scaled_size / *crop_size;
-  *wanted = (span){(wanted->start - *crop_start) * scale, (wanted->end - *crop_start) * scale};
+static void read_chunk(reader *source, const uint8_t *name, uint32_t size, picture_header *header, buffer *profile) {
+  uint8_t data[MAX_EXIF_BYTES];
+  if (memcmp(name, "EXIF", 4) == 0) {
+    header->orientation = orientation_from_exif(data, reader_read(source, data, fmin(size, sizeof data)));
+  } else if (memcmp(name, "ANIM", 4) == 0) {
+    reader_read_exactly(source, data, 6);
+    header->plays = little16(data + 4);
+  } else if (memcmp(name, "ANMF", 4) == 0) {
+    reader_read_exactly(source, data, 16);
+    header->frames++;
+    header->duration_ms += little32(data + 12) & 0xFFFFFF;
+  } else if (memcmp(name, "ICCP", 4) == 0 && profile != NULL && profile->length == 0 && size <= MAX_PROFILE_BYTES) {
+    profile->length = reader_read(source, buffer_reserve(profile, size), size);
+  }
+}
+
+// `profile` may be NULL.
+static picture_header read_header(reader *source, buffer *profile) {
+  uint8_t head[FEATURES_BYTES];
+  WebPBitstreamFeatures features;
+  check(source, WebPGetFeatures(head, reader_read(source, head, sizeof head), &features));
+  picture_header header = {"webp", features.width, features.height, .has_alpha = features.has_alpha};
+  uint8_t flags = reader_sees(source, FILE_HEADER_BYTES, "VP8X") ? head[FILE_HEADER_BYTES + CHUNK_HEADER_BYTES] : 0;
+  if ((flags & (EXIF_FLAG | ICCP_FLAG | ANIMATION_FLAG)) == 0) return header;
+
+  int64_t end = CHUNK_HEADER_BYTES + (int64_t)little32(head + 4);
+  source->position = FILE_HEADER_BYTES;
+  uint8_t chunk[CHUNK_HEADER_BYTES];
+  for (int i = 0; source->position < end && reader_read(source, chunk, sizeof chunk) == sizeof chunk; i++) {
+    if (i == MAX_CHUNKS) dw_fail("too_large", "%s is too large: it has over %d frames", source->key, MAX_CHUNKS);
+    uint32_t size = little32(chunk + 4);
+    int64_t next = source->position + size + size % 2;
+    read_chunk(source, chunk, size, &header, profile);
+    source->position = next;
+  }
+  if (features.has_animation && header.frames == 0) reader_fail_truncated(source);
+  if (!features.has_animation) header.frames = 0;
+  return header;
+}
+
+picture_header webp_probe(reader *source) { return read_header(source, NULL); }
+
+// Has libwebp crop and shrink one axis.
+static void shrink_axis(span wanted, double scale, int *crop_start, int *crop_size, int *scaled_size) {
+  *crop_start = (int)wanted.start & ~1;  // Colour has half the resolution.
+  *crop_size = fmax(1, ceil(wanted.end) - *crop_start);
+  *scaled_size = fmin(*crop_size, round(OVERSAMPLING * scale * *crop_size) + 2);
 }
 
 static void stream_through_decoder(reader *source, WebPDecoderConfig *config) {
   WebPIDecoder *decoder = WebPIDecode(NULL, 0, config);
   VP8StatusCode status = decoder == NULL ? VP8_STATUS_OUT_OF_MEMORY : VP8_STATUS_SUSPENDED;
-  source->position = 0;
   while (status == VP8_STATUS_SUSPENDED) {
     const uint8_t *bytes;
     size_t count = reader_borrow(source, &bytes, SIZE_MAX);
@@ -60,30 +87,60 @@ static void stream_through_decoder(reader *source, WebPDecoderConfig *config) {
   WebPIDelete(decoder);
 }
 
-picture webp_load(reader *source, const framing *framing) {
+static void load_still(reader *source, decoding *decoding, bool has_alpha) {
   WebPDecoderConfig config;
   WebPInitDecoderConfig(&config);
-  const uint8_t *head;
-  size_t head_bytes = reader_borrow(source, &head, SIZE_MAX);
-  check(source, WebPGetFeatures(head, head_bytes, &config.input));
-  if (config.input.has_animation) dw_fail("bad_media", "%s is an unsupported WebP: it is animated", source->key);
-  require_decodable_size(source, config.input.width, config.input.height, MAX_FULLY_DECODED_PIXELS);
-
-  orientation orientation = find_orientation(source);
-  resizing plan = plan_resizing(config.input.width, config.input.height, orientation, framing);
   WebPDecoderOptions *options = &config.options;
-  shrink_axis(&plan.x, plan.width, &options->crop_left, &options->crop_width, &options->scaled_width);
-  shrink_axis(&plan.y, plan.height, &options->crop_top, &options->crop_height, &options->scaled_height);
+  demand wanted = decoding_demand(decoding, 0);
+  shrink_axis(wanted.x, wanted.x_scale, &options->crop_left, &options->crop_width, &options->scaled_width);
+  shrink_axis(wanted.y, wanted.y_scale, &options->crop_top, &options->crop_height, &options->scaled_height);
   options->use_cropping = true;
   options->use_scaling = options->scaled_width < options->crop_width || options->scaled_height < options->crop_height;
-  config.output.colorspace = config.input.has_alpha ? MODE_rgbA : MODE_RGB;
+  config.output.colorspace = has_alpha ? MODE_rgbA : MODE_RGB;
   stream_through_decoder(source, &config);
 
   const WebPDecBuffer *shrunk = &config.output;
-  resizer *resizer = resizer_new(plan, shrunk->width, shrunk->height, config.input.has_alpha ? RGBA : RGB);
-  for (int y = 0; y < shrunk->height; y++) resizer_push(resizer, shrunk->u.RGBA.rgba + y * shrunk->u.RGBA.stride);
+  sample_grid grid = {
+      .width = shrunk->width,
+      .height = shrunk->height,
+      .x_scale = (double)shrunk->width / options->crop_width,
+      .y_scale = (double)shrunk->height / options->crop_height,
+      .left = options->crop_left,
+      .top = options->crop_top,
+  };
+  decoding_expect_rows(decoding, has_alpha ? RGBA : RGB, grid);
+  for (int y = 0; y < shrunk->height; y++) decoding_push(decoding, 0, shrunk->u.RGBA.rgba + y * shrunk->u.RGBA.stride);
   WebPFreeDecBuffer(&config.output);
-  picture result = resizer_finish(resizer);
-  picture_turn_upright(&result, orientation);
-  return result;
+  decoding_end_frame(decoding, 0);
+}
+
+static void load_animation(reader *source, decoding *decoding, const picture_header *header) {
+  buffer file = {0};
+  file.length = reader_read(source, buffer_reserve(&file, source->size), source->size);
+  if (file.length < CHUNK_HEADER_BYTES + (uint64_t)little32(file.bytes + 4)) reader_fail_truncated(source);
+  WebPAnimDecoderOptions options = {.color_mode = MODE_rgbA};
+  WebPAnimDecoder *decoder = WebPAnimDecoderNew(&(WebPData){file.bytes, file.length}, &options);
+  if (decoder == NULL) check(source, VP8_STATUS_BITSTREAM_ERROR);
+  picture canvas = {header->width, header->height, RGBA, NULL};
+  int start_ms = 0, end_ms;
+  for (bool wanted = true; wanted && WebPAnimDecoderHasMoreFrames(decoder); start_ms = end_ms) {
+    if (!WebPAnimDecoderGetNext(decoder, &canvas.pixels, &end_ms)) check(source, VP8_STATUS_BITSTREAM_ERROR);
+    wanted = decoding_take_frame(decoding, &canvas, (unsigned)end_ms - start_ms);
+  }
+  WebPAnimDecoderDelete(decoder);
+  buffer_free(&file);
+}
+
+void webp_load(reader *source, decoding *decoding) {
+  buffer profile = {0};
+  picture_header header = read_header(source, &profile);
+  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  decoding_set_colours(decoding, colour_transform_from_profile(profile.bytes, profile.length, RGB_MODEL));
+  buffer_free(&profile);
+  source->position = 0;
+  if (header.frames > 0) {
+    load_animation(source, decoding, &header);
+  } else {
+    load_still(source, decoding, header.has_alpha);
+  }
 }

@@ -63,15 +63,107 @@ class ThumbnailTest {
                 "-quality 97 -sample 1x2 -restart 7B",
                 "-quality 90 -sample 4x1 -optimize",
                 "-quality 75 -sample 2x2 -grayscale -restart 2",
+                "-quality 95 -sample 3x1",
+                "-quality 100 -sample 1x1 -progressive",
+                "-quality 92 -sample 2x1 -progressive -restart 5B",
                 "-quality 5 -sample 1x1"
             })
-    void anEighthOfAJpegIsWhatLibjpegMakesOfIt(String options) {
-        bench.ffmpeg("-i photo.ppm -vf crop=1192:792,hue=s=0,noise=c0s=90:c0f=u noisy.ppm");
-        bench.shell("cjpeg " + options + " noisy.ppm >source; djpeg -rgb -scale 1/8 -outfile eighth.ppm source");
-        bench.runLikeNative("thumbnail", "'source': 'b/source', 'quality': 100, 'max_side': 149", "out.jpg");
+    void aNoisyJpegIsDecodedAsLibjpegDecodesIt(String options) {
+        bench.ffmpeg("-i photo.ppm -vf crop=1192:160,hue=s=0,noise=c0s=90:c0f=u noisy.ppm");
+        bench.shell("cjpeg " + options + " noisy.ppm >source; djpeg -rgb -outfile whole.ppm source;"
+                + " djpeg -rgb -scale 1/8 -outfile eighth.ppm source");
 
-        assertThat(bench.djpeg("out.jpg").likenessDb(bench.render("-i eighth.ppm")))
+        assertThat(lossless(1192).likenessDb(bench.render("-i whole.ppm"))).isGreaterThan(50);
+        assertThat(lossless(97).likenessDb(bench.render("-i eighth.ppm -vf scale=97:13:flags=lanczos+accurate_rnd")))
                 .isGreaterThan(50);
+        for (int width : List.of(240, 360, 600)) {
+            lossless(width).assertLooksLike(bench.render("-i whole.ppm -vf scale=" + width + ":-1:flags=lanczos"));
+        }
+    }
+
+    private static Pixels lossless(int side) {
+        bench.runLikeNative("thumbnail", "'source': 'b/source', 'max_side': " + side, "out.png");
+        return bench.render("-i out.png");
+    }
+
+    /** At the usual quality the planes go from decoder to encoder, and an odd size gives their colour half a sample more. */
+    @ParameterizedTest
+    @CsvSource({"1, null", "3, 'hflip,vflip'", "6, transpose=clock"})
+    void colourStaysInPlaceAtAnOddSize(int orientation, String toUpright) {
+        bench.derive(
+                "photo.jpg",
+                "turned.jpg",
+                jpeg -> Forgery.jpegWithExif(jpeg, Forgery.exif(orientation, ByteOrder.BIG_ENDIAN)));
+        bench.runLikeNative("thumbnail", "'source': 'b/turned.jpg', 'max_side': 61, 'quality': 89", "out.jpg");
+        bench.ffmpeg("-i photo.ppm -vf scale=61:41:flags=lanczos," + toUpright + " ideal.ppm");
+        bench.shell("cjpeg -quality 89 -outfile ideal.jpg ideal.ppm");
+
+        Pixels ideal = bench.render("-i ideal.ppm");
+        assertThat(bench.djpeg("out.jpg").likenessDb(ideal))
+                .isGreaterThan(bench.djpeg("ideal.jpg").likenessDb(ideal) - 0.7);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'width': 300                                                          | scale=300:450
+            'height': 300                                                         | scale=200:300
+            'width': 100, 'height': 300                                           | scale=100:150
+            'width': 200, 'height': 100, 'fit': 'cover'                           | crop=800:400:0:400,scale=200:100
+            'width': 200, 'height': 100, 'fit': 'cover', 'gravity': 'north'       | crop=800:400:0:0,scale=200:100
+            'width': 100, 'height': 300, 'fit': 'cover', 'gravity': 'southeast'   | crop=400:1200:400:0,scale=100:300
+            'max_side': 200, 'fit': 'cover', 'crop': [0, 0.5, 0, 0]               | crop=600:600:100:600,scale=200:200
+            'width': 4000, 'height': 1000, 'fit': 'cover', 'gravity': 'south'     | crop=800:200:0:1000
+            """)
+    void fitsABoxAsAViewerSeesIt(String options, String meant) {
+        bench.derive(
+                "photo.jpg", "turned.jpg", jpeg -> Forgery.jpegWithExif(jpeg, Forgery.exif(6, ByteOrder.BIG_ENDIAN)));
+        thumbnail("turned.jpg", options).assertLooksLike(bench.render("-i photo.ppm -vf transpose=clock," + meant));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"photo.jpg", "photo.webp"})
+    void severalRenditionsComeFromOneReading(String source) {
+        var ran = bench.run(
+                "thumbnail",
+                "'source': 'b/" + source + "', 'max_side': 300, 'renditions': ["
+                        + "{'output': 'b/a.jpg'}, {'output': 'b/b.png', 'width': 90, 'height': 90, 'fit': 'cover'},"
+                        + "{'output': 'b/c', 'format': 'webp', 'crop': [0.75, 0.75, 0, 0]}]");
+
+        assertThat(ran.contentTypes()).containsExactly("image/jpeg", "image/png", "image/webp");
+        assertThat(ran.result().findValuesAsText("width")).containsExactly("300", "90", "300");
+        assertThat(ran.bytesRead()).isLessThanOrEqualTo(bench.read(source).length);
+        bench.djpeg("a.jpg").assertLooksLike(bench.render("-i photo.ppm -vf scale=300:200"));
+        bench.render("-i b.png").assertLooksLike(bench.render("-i photo.ppm -vf crop=800:800,scale=90:90"));
+        bench.render("-i c").assertLooksLike(bench.render("-i photo.ppm -vf crop=300:200:900:600"));
+    }
+
+    @Test
+    void aJpegThumbnailTravelsWithLittleBeyondItsLiveState() {
+        var ran = bench.run("thumbnail", "'source': 'b/photo.jpg', 'output': 'b/out.jpg', 'max_side': 100");
+        assertThat(ran.continuationBytes().getFirst()).isLessThan(21 << 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            photo.jpg       ; head -c -2 photo.jpg
+            progressive.jpg ; head -c -2 progressive.jpg
+            photo.jpg       ; cat photo.jpg photo.png
+            photo.jpg       ; head -c -2 photo.jpg && head -c 40000 /dev/zero && tail -c 2 photo.jpg
+            photo.jpg       ; head -c -2 photo.jpg && seq 2000 && tail -c 2 photo.jpg
+            photo.jpg       ; head -c 20 photo.jpg && seq 100 && tail -c +21 photo.jpg
+            """)
+    void theHarmlessDamageThatCamerasLeaveChangesNothing(String source, String damage) {
+        bench.shell("(" + damage + ") >damaged");
+        assertThat(thumbnail("damaged", "'max_side': 300").likenessDb(thumbnail(source, "'max_side': 300")))
+                .isInfinite();
+    }
+
+    /** The decoder falls into step again after the repeated bytes, and ends with the last units unread. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1001, 2002, 3003, 4004, 5005, 6006, 7007})
+    void aJpegInWhichAStretchIsRepeatedFails(int bytes) {
+        bench.shell("(head -c 30000 photo.jpg; tail -c +" + (30000 - bytes) + " photo.jpg) >stuttering");
+        attempt("stuttering").assertFailedWithoutWriting("bad_media", "b/stuttering", "corrupt");
     }
 
     @ParameterizedTest
@@ -236,8 +328,8 @@ class ThumbnailTest {
     void whatIsNoPictureFails() {
         bench.shell("touch empty");
         attempt("missing").assertFailedWithoutWriting("not_found", "b/missing");
-        attempt("empty").assertFailedWithoutWriting("bad_media", "not a JPEG, PNG or WebP");
-        attempt("photo.ppm").assertFailedWithoutWriting("bad_media", "not a JPEG, PNG or WebP");
+        attempt("empty").assertFailedWithoutWriting("bad_media", "not a JPEG, PNG, WebP");
+        attempt("photo.ppm").assertFailedWithoutWriting("bad_media", "not a JPEG, PNG, WebP");
     }
 
     @ParameterizedTest
@@ -252,6 +344,13 @@ class ThumbnailTest {
             crop           | 'output': 'b/o', 'max_side': 9, 'crop': [0, 0, 0]
             crop           | 'output': 'b/o', 'max_side': 9, 'crop': [0.5, 0, 0.5, 0]
             crop           | 'output': 'b/o', 'max_side': 9, 'crop': [0, -0.1, 0, 0]
+            width          | 'output': 'b/o', 'max_side': 9, 'width': 9
+            fit            | 'output': 'b/o', 'width': 9, 'fit': 'fill'
+            gravity        | 'output': 'b/o', 'width': 9, 'gravity': 'smart'
+            renditions     | 'max_side': 9, 'renditions': []
+            output         | 'max_side': 9, 'renditions': [{'output': 'b/o'}, {'width': 5}]
+            twice          | 'max_side': 9, 'renditions': [{'output': 'b/o'}, {'output': 'b/o'}]
+            blur           | 'max_side': 9, 'renditions': [{'output': 'b/o', 'blur': 2}]
             live_state_kib | 'output': 'b/o', 'max_side': 9, 'live_state_kib': -1
             """)
     void aWrongArgumentIsNamedBeforeAnyEffect(String name, String arguments) {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A folder in which tools make media and judge it, and in which the shipped WebAssembly runs. The file {@code x} is the
@@ -34,7 +35,7 @@ import java.util.function.UnaryOperator;
 final class Workbench {
     private static final String BUCKET = "b";
     private static final FunctionRuntime RUNTIME = new FunctionRuntime();
-    private static final Map<String, LoadedFunction> LOADED = new ConcurrentHashMap<>();
+    private static final Map<Path, LoadedFunction> LOADED = new ConcurrentHashMap<>();
 
     private final Path root;
     private final Path bucket;
@@ -52,6 +53,15 @@ final class Workbench {
 
         JsonNode result() {
             return Json.parse(printed());
+        }
+
+        /** Of the writes, in order. */
+        List<String> contentTypes() {
+            printed();
+            return effects.stream()
+                    .flatMap(
+                            effect -> effect instanceof Effect.Write write ? write.contentType().stream() : Stream.of())
+                    .toList();
         }
 
         long bytesRead() {
@@ -81,7 +91,7 @@ final class Workbench {
         }
         Limits usual = Limits.DEFAULT;
         var limits = new Limits(memoryBytes, usual.cpu(), usual.outputBytes(), usual.writtenBytes(), usual.effects());
-        var result = LocalRunner.moving(LOADED.computeIfAbsent(function, Workbench::load), objects)
+        var result = LocalRunner.moving(LOADED.computeIfAbsent(moduleOf(function), Workbench::load), objects)
                 .run(new Inputs(json(arguments), 0, Instant.EPOCH), limits);
         assertThat(result.usage().sawTimeOrRandomness()).isFalse();
         for (Effect effect : result.effects()) {
@@ -164,9 +174,16 @@ final class Workbench {
         return "{" + members.replace('\'', '"') + "}";
     }
 
-    private static LoadedFunction load(String function) {
+    /** A shipped function, or a module in this folder. */
+    private Path moduleOf(String function) {
+        return function.endsWith(".wasm")
+                ? file(function)
+                : Checkout.root().resolve("build/functions/" + function + ".wasm");
+    }
+
+    private static LoadedFunction load(Path module) {
         try {
-            byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/" + function + ".wasm"));
+            byte[] wasm = Folders.readBytes(module);
             return RUNTIME.load(RUNTIME.prepare(wasm));
         } catch (InvalidModuleException e) {
             throw new AssertionError(e);

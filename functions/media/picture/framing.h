@@ -1,4 +1,4 @@
-// What picture_load shares with the decoder of each format.
+// From what a caller wants of a picture to what a decoder and a resizer must do.
 #pragma once
 
 #include "io/reader.h"
@@ -8,12 +8,8 @@
 // Works out which stored pixels `framing` asks for, and their size afterwards, on the stored axes.
 resizing plan_resizing(double width, double height, orientation orientation, const framing *framing);
 
-// Fails at once on a picture that could not be decoded within a function's limits.
-void require_decodable_size(const reader *source, uint32_t width, uint32_t height, uint32_t max_pixels);
-
 // JPEG shrinks in its transform. The other formats must rebuild every pixel.
 enum { MAX_JPEG_PIXELS = 1 << 28, MAX_FULLY_DECODED_PIXELS = 1 << 26, MAX_SOURCE_SIDE = 1 << 16 };
 
-picture jpeg_load(reader *source, const framing *framing);
-picture png_load(reader *source, const framing *framing);
-picture webp_load(reader *source, const framing *framing);
+// Fails at once on a picture that could not be decoded within a function's limits.
+void require_decodable_size(const reader *source, uint32_t width, uint32_t height, uint32_t max_pixels);

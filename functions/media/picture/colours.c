@@ -1,0 +1,229 @@
+// lcms2 reads every profile, and converts those that are made of look-up tables. Those of cameras are three curves and
+// a matrix instead. We apply these ourselves, since lcms2 takes longer to set such a transform up than a thumbnail
+// takes to convert, and since it lets us see that a profile is sRGB under another name and skip it.
+
+#include "picture/colours.h"
+
+#include <driftwood.h>
+#include <lcms2.h>
+#include <math.h>
+
+enum { LEVELS = 256, LIGHT_BITS = 14, FULL_LIGHT = 1 << LIGHT_BITS, MATRIX_BITS = 12, MAX_MATRIX_GAIN = 8 };
+
+struct colour_transform {
+  colour_model model;
+  cmsHTRANSFORM tables;  // If it is set, nothing below is used.
+
+  int32_t to_light[RGB][LEVELS];
+  int32_t matrix[RGB][RGB];  // From the source's light to that of sRGB's primaries.
+  uint8_t to_level[FULL_LIGHT + 1];
+};
+
+static double srgb_light(double level) { return level <= 0.04045 ? level / 12.92 : pow((level + 0.055) / 1.055, 2.4); }
+
+static int32_t fixed_light(double light) { return lrint(fmin(1, fmax(0, light)) * FULL_LIGHT); }
+
+static colour_transform *transform_new(colour_model model) {
+  colour_transform *self = dw_alloc(sizeof *self);
+  self->model = model;
+  for (int c = 0; c < RGB; c++) self->matrix[c][c] = 1 << MATRIX_BITS;
+  return self;
+}
+
+void colour_transform_free(colour_transform *self) {
+  if (self != NULL && self->tables != NULL) cmsDeleteTransform(self->tables);
+  free(self);
+}
+
+static bool read_matrix(colour_transform *self, cmsHPROFILE profile) {
+  static const cmsTagSignature TAGS[] = {cmsSigRedColorantTag, cmsSigGreenColorantTag, cmsSigBlueColorantTag};
+  // From CIE XYZ under the profiles' white, D50, to sRGB's primaries.
+  static const double TO_SRGB[RGB][3] = {
+      {3.134186, -1.617209, -0.490694}, {-0.978749, 1.916130, 0.033433}, {0.071964, -0.228994, 1.405754}};
+  for (int from = 0; from < RGB; from++) {
+    const cmsCIEXYZ *primary = cmsReadTag(profile, TAGS[from]);
+    if (primary == NULL) return false;
+    for (int to = 0; to < RGB; to++) {
+      double gain = TO_SRGB[to][0] * primary->X + TO_SRGB[to][1] * primary->Y + TO_SRGB[to][2] * primary->Z;
+      if (!(fabs(gain) < MAX_MATRIX_GAIN)) return false;
+      self->matrix[to][from] = lrint(gain * (1 << MATRIX_BITS));
+    }
+  }
+  return true;
+}
+
+static bool read_curves(colour_transform *self, cmsHPROFILE profile) {
+  static const cmsTagSignature TAGS[] = {cmsSigRedTRCTag, cmsSigGreenTRCTag, cmsSigBlueTRCTag};
+  for (int c = 0; c < RGB; c++) {
+    const cmsToneCurve *curve = cmsReadTag(profile, self->model == GREY_MODEL ? cmsSigGrayTRCTag : TAGS[c]);
+    if (curve == NULL) return false;
+    for (int level = 0; level < LEVELS; level++) {
+      self->to_light[c][level] = fixed_light(cmsEvalToneCurveFloat(curve, level / 255.0f));
+    }
+  }
+  return true;
+}
+
+// The many profiles that are called sRGB differ by less than this.
+static bool is_srgb(const colour_transform *self) {
+  enum { MATRIX_TOLERANCE = (1 << MATRIX_BITS) / 500, LEVEL_TOLERANCE = 1 };
+  for (int c = 0; c < RGB; c++) {
+    for (int from = 0; from < RGB; from++) {
+      if (abs(self->matrix[c][from] - (c == from ? 1 << MATRIX_BITS : 0)) > MATRIX_TOLERANCE) return false;
+    }
+    for (int level = 0; level < LEVELS; level++) {
+      if (abs(self->to_level[self->to_light[c][level]] - level) > LEVEL_TOLERANCE) return false;
+    }
+  }
+  return true;
+}
+
+static colour_transform *unless_srgb(colour_transform *self) {
+  for (int level = 0, light = 0; level < LEVELS; level++) {
+    int last = fixed_light(srgb_light((level + 0.5) / 255));
+    while (light <= last) self->to_level[light++] = level;
+  }
+  if (!is_srgb(self)) return self;
+  free(self);
+  return NULL;
+}
+
+static cmsHTRANSFORM tables_to_srgb(cmsHPROFILE profile, colour_model model) {
+  cmsHPROFILE srgb = cmsCreate_sRGBProfile();
+  static const cmsUInt32Number TYPES[] = {
+      [RGB_MODEL] = TYPE_RGB_8, [CMYK_MODEL] = TYPE_CMYK_8_REV, [LAB_MODEL] = TYPE_Lab_8};
+  cmsHTRANSFORM tables = cmsCreateTransform(profile, TYPES[model], srgb, TYPE_RGB_8, INTENT_PERCEPTUAL, 0);
+  cmsCloseProfile(srgb);
+  return tables;
+}
+
+colour_transform *colour_transform_from_profile(const uint8_t *bytes, size_t length, colour_model model) {
+  static const cmsColorSpaceSignature SPACES[] = {cmsSigGrayData, cmsSigRgbData, cmsSigCmykData, cmsSigLabData};
+  if (length == 0 && (model == GREY_MODEL || model == RGB_MODEL)) return NULL;
+  colour_transform *self = transform_new(model);
+  cmsHPROFILE profile = model == LAB_MODEL ? cmsCreateLab4Profile(NULL)
+                        : length > 0       ? cmsOpenProfileFromMem(bytes, length)
+                                           : NULL;
+  bool has_curves = false;
+  if (profile != NULL && cmsGetColorSpace(profile) == SPACES[model]) {
+    if (model != GREY_MODEL && (model != RGB_MODEL || cmsIsTag(profile, cmsSigAToB0Tag))) {
+      self->tables = tables_to_srgb(profile, model);
+    } else {
+      has_curves = read_curves(self, profile) && (model == GREY_MODEL || read_matrix(self, profile));
+    }
+  }
+  if (profile != NULL) cmsCloseProfile(profile);
+  if (has_curves) return unless_srgb(self);
+  if (self->tables != NULL || model == CMYK_MODEL) return self;
+  free(self);
+  return NULL;
+}
+
+// Keeps the shadows and middle tones, and bends all brighter light towards white. 203 nits is the white of a page.
+static double compress_highlights(double nits) {
+  const double KNEE = 0.6;
+  double light = nits / 203, excess = (light - KNEE) / (1 - KNEE);
+  return light < KNEE ? light : KNEE + (1 - KNEE) * excess / (1 + excess);
+}
+
+static double pq_nits(double level) {
+  double root = pow(level, 1 / 78.84375);
+  return 10000 * pow(fmax(0, root - 0.8359375) / (18.8515625 - 18.6875 * root), 1 / 0.1593017578125);
+}
+
+static double hlg_nits(double level) {
+  double scene = level <= 0.5 ? level * level / 3 : (exp((level - 0.55991073) / 0.17883277) + 0.28466892) / 12;
+  return 1000 * pow(scene, 1.2);
+}
+
+// Viewers show a still picture that has one of television's curves as if it had sRGB's.
+static double light_of(double level, int transfer) {
+  enum { GAMMA_22 = 4, GAMMA_28 = 5, LINEAR = 8, PQ = 16, CINEMA = 17, HLG = 18 };
+  switch (transfer) {
+    case GAMMA_22: return pow(level, 2.2);
+    case GAMMA_28: return pow(level, 2.8);
+    case LINEAR: return level;
+    case PQ: return compress_highlights(pq_nits(level));
+    case CINEMA: return pow(level, 2.6);
+    case HLG: return compress_highlights(hlg_nits(level));
+    default: return srgb_light(level);
+  }
+}
+
+typedef struct {
+  int code_point;
+  cmsCIExyY white;
+  cmsCIExyYTRIPLE primaries;
+} gamut;
+
+// Any other code point is sRGB's own, or says nothing.
+static const gamut GAMUTS[] = {
+    {4, {0.310, 0.316, 1}, {{0.67, 0.33, 1}, {0.21, 0.71, 1}, {0.14, 0.08, 1}}},         // BT.470 M
+    {5, {0.3127, 0.329, 1}, {{0.64, 0.33, 1}, {0.29, 0.60, 1}, {0.15, 0.06, 1}}},        // BT.470 B and G
+    {6, {0.3127, 0.329, 1}, {{0.63, 0.34, 1}, {0.31, 0.595, 1}, {0.155, 0.07, 1}}},      // BT.601
+    {7, {0.3127, 0.329, 1}, {{0.63, 0.34, 1}, {0.31, 0.595, 1}, {0.155, 0.07, 1}}},      // SMPTE 240
+    {8, {0.310, 0.316, 1}, {{0.681, 0.319, 1}, {0.243, 0.692, 1}, {0.145, 0.049, 1}}},   // Film
+    {9, {0.3127, 0.329, 1}, {{0.708, 0.292, 1}, {0.170, 0.797, 1}, {0.131, 0.046, 1}}},  // BT.2020
+    {11, {0.314, 0.351, 1}, {{0.68, 0.32, 1}, {0.265, 0.69, 1}, {0.15, 0.06, 1}}},       // DCI P3
+    {12, {0.3127, 0.329, 1}, {{0.68, 0.32, 1}, {0.265, 0.69, 1}, {0.15, 0.06, 1}}},      // Display P3
+    {22, {0.3127, 0.329, 1}, {{0.63, 0.34, 1}, {0.295, 0.605, 1}, {0.155, 0.077, 1}}},   // EBU 3213
+};
+
+colour_transform *colour_transform_from_code_points(int primaries, int transfer) {
+  colour_transform *self = transform_new(RGB_MODEL);
+  for (int level = 0; level < LEVELS; level++) {
+    int32_t light = fixed_light(light_of(level / 255.0, transfer));
+    for (int c = 0; c < RGB; c++) self->to_light[c][level] = light;
+  }
+  for (const gamut *gamut = GAMUTS; gamut < GAMUTS + sizeof GAMUTS / sizeof *GAMUTS; gamut++) {
+    if (gamut->code_point != primaries) continue;
+    cmsHPROFILE profile = cmsCreateRGBProfile(&gamut->white, &gamut->primaries, NULL);
+    if (profile == NULL || !read_matrix(self, profile)) dw_fail("memory_limit", "cannot make a colour profile");
+    cmsCloseProfile(profile);
+  }
+  return unless_srgb(self);
+}
+
+static inline uint8_t mix(const colour_transform *self, const int32_t gains[RGB], int red, int green, int blue) {
+  int light = (gains[0] * red + gains[1] * green + gains[2] * blue + (1 << (MATRIX_BITS - 1))) >> MATRIX_BITS;
+  return self->to_level[light < 0 ? 0 : light > FULL_LIGHT ? FULL_LIGHT : light];
+}
+
+static __attribute__((noinline)) void apply_curves(const colour_transform *self, uint8_t *pixel, size_t count,
+                                                   layout layout) {
+  int32_t matrix[RGB][RGB];
+  memcpy(matrix, self->matrix, sizeof matrix);
+  for (; count > 0; count--, pixel += layout) {
+    int red = self->to_light[0][pixel[0]], green = self->to_light[1][pixel[1]], blue = self->to_light[2][pixel[2]];
+    for (int c = 0; c < RGB; c++) pixel[c] = mix(self, matrix[c], red, green, blue);
+  }
+}
+
+static void inks_to_rgb(const colour_transform *self, picture *inks, size_t count) {
+  picture result = picture_new(inks->width, inks->height, RGB);
+  if (self->tables != NULL) cmsDoTransform(self->tables, inks->pixels, result.pixels, count);
+  for (size_t i = 0; self->tables == NULL && i < count; i++) {
+    const uint8_t *pixel = inks->pixels + i * RGBA;
+    for (int c = 0; c < RGB; c++) result.pixels[i * RGB + c] = (pixel[c] * pixel[3] + 127) / 255;
+  }
+  picture_free(inks);
+  *inks = result;
+}
+
+void colour_transform_apply(const colour_transform *self, picture *picture) {
+  if (self == NULL) return;
+  size_t count = (size_t)picture->width * picture->height;
+  uint8_t *pixels = picture->pixels;
+  if (self->model == CMYK_MODEL) return inks_to_rgb(self, picture, count);
+  if (picture->layout == RGBA) unpremultiply(pixels, count);
+  if (picture->layout == GREY) {
+    for (size_t i = 0; self->tables == NULL && i < count; i++) pixels[i] = self->to_level[self->to_light[1][pixels[i]]];
+  } else if (self->tables == NULL) {
+    apply_curves(self, pixels, count, picture->layout);
+  } else if (picture->layout == RGB) {
+    cmsDoTransform(self->tables, pixels, pixels, count);
+  } else {
+    for (size_t i = 0; i < count; i++) cmsDoTransform(self->tables, pixels + i * RGBA, pixels + i * RGBA, 1);
+  }
+  if (picture->layout == RGBA) premultiply(pixels, count);
+}

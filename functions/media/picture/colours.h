@@ -1,0 +1,22 @@
+// Converts pictures to sRGB, which is what a viewer assumes of a picture that has no profile.
+#pragma once
+
+#include "picture/picture.h"
+
+// NULL is the transform that changes nothing.
+typedef struct colour_transform colour_transform;
+
+// What a file's channels mean. CMYK is in the layout RGBA, and 255 is no ink, as JPEG stores it. CIE Lab has
+// 128 for no colour, and needs no profile.
+typedef enum { GREY_MODEL, RGB_MODEL, CMYK_MODEL, LAB_MODEL } colour_model;
+
+// As in browsers, an ICC profile that is missing, damaged or of another model means sRGB, or ideal inks.
+colour_transform *colour_transform_from_profile(const uint8_t *profile, size_t length, colour_model model);
+
+// The code points are those of ITU-T H.273. Light above the white of a page, in PQ and HLG, is compressed to fit.
+colour_transform *colour_transform_from_code_points(int primaries, int transfer);
+
+// Inks become RGB. Any other picture keeps its layout.
+void colour_transform_apply(const colour_transform *self, picture *picture);
+
+void colour_transform_free(colour_transform *self);

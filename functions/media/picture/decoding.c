@@ -1,0 +1,213 @@
+#include "picture/decoding.h"
+
+#include <math.h>
+
+#include "picture/animation.h"
+
+// What an animation may have over all its frames, so that it ends within a function's CPU limit.
+enum { MAX_FRAMES = 4096, MAX_ANIMATION_SOURCE_PIXELS = 1 << 28, MAX_ANIMATION_OUTPUT_PIXELS = 1 << 26 };
+
+// One rendition that is under way.
+typedef struct {
+  rendition *rendition;
+  resizing plan;
+  animation *animation;     // NULL if it takes only the first frame.
+  resizer *resizers[RGBA];  // One for each plane of the frame, or NULLs if it does not take this frame.
+} output;
+
+struct decoding {
+  const reader *source;
+  orientation orientation;
+  colour_transform *colours;
+  colour_standard standard;
+  int planes, frames_ended, count;
+  output outputs[];
+};
+
+decoding *decoding_new(const reader *source, rendition renditions[], int count) {
+  decoding *self = dw_alloc(sizeof *self + count * sizeof(output));
+  self->source = source;
+  self->count = count;
+  self->standard = JPEG_COLOURS;
+  for (int i = 0; i < count; i++) self->outputs[i].rendition = &renditions[i];
+  return self;
+}
+
+void decoding_finish(decoding *self) {
+  for (output *out = self->outputs; out < self->outputs + self->count; out++) {
+    if (out->animation != NULL) out->rendition->encoded = animation_finish(out->animation);
+  }
+  colour_transform_free(self->colours);
+  free(self);
+}
+
+static void require_affordable_animation(const decoding *self, const picture_header *header, uint64_t output_pixels) {
+  uint64_t frames = header->frames;
+  if (frames > MAX_FRAMES || frames * header->width * header->height > MAX_ANIMATION_SOURCE_PIXELS ||
+      frames * output_pixels > MAX_ANIMATION_OUTPUT_PIXELS) {
+    dw_fail("too_large",
+            "%s is too large to stay animated: it has %d frames of %u x %u pixels, and the limits are %d frames, "
+            "%d megapixels over all frames, and %d after shrinking",
+            self->source->key, header->frames, header->width, header->height, MAX_FRAMES,
+            MAX_ANIMATION_SOURCE_PIXELS / 1000000, MAX_ANIMATION_OUTPUT_PIXELS / 1000000);
+  }
+}
+
+void decoding_start(decoding *self, const picture_header *header, uint32_t max_pixels) {
+  require_decodable_size(self->source, header->width, header->height, max_pixels);
+  self->orientation = header->orientation;
+  uint64_t animated_pixels = 0;
+  for (output *out = self->outputs; out < self->outputs + self->count; out++) {
+    rendition *rendition = out->rendition;
+    out->plan = plan_resizing(header->width, header->height, header->orientation, &rendition->framing);
+    rendition->width = header->orientation.transpose ? out->plan.height : out->plan.width;
+    rendition->height = header->orientation.transpose ? out->plan.width : out->plan.height;
+    if (header->frames > 1 && rendition->encoder == &WEBP_ENCODER) {
+      out->animation = animation_new(rendition->quality, header->plays);
+      animated_pixels += (uint64_t)out->plan.width * out->plan.height;
+    }
+  }
+  if (animated_pixels > 0) require_affordable_animation(self, header, animated_pixels);
+}
+
+void decoding_set_colours(decoding *self, colour_transform *transform) { self->colours = transform; }
+
+// JPEG is stored as planes too. If nothing else needs RGB, they go to its encoder as they are, which saves both
+// conversions, and half of the resizing, since the two planes of colour have a quarter of the pixels.
+static bool stays_in_planes(const decoding *self, const output *out) {
+  return out->rendition->encoder == &JPEG_ENCODER && jpeg_halves_colour(out->rendition->quality) &&
+         self->colours == NULL && self->planes != RGBA && self->standard.full_range &&
+         self->standard.red == JPEG_COLOURS.red;
+}
+
+// With an odd size, the last sample of colour reaches one pixel past the edge that a viewer sees as the far one.
+static span halve_axis(span wanted, int *size, bool is_mirrored) {
+  double beyond = *size % 2 * (wanted.end - wanted.start) / *size;
+  *size = (*size + 1) / 2;
+  return is_mirrored ? (span){wanted.start - beyond, wanted.end} : (span){wanted.start, wanted.end + beyond};
+}
+
+static resizing plan_of(const decoding *self, const output *out, int plane) {
+  resizing plan = out->plan;
+  if (plane > 0 && stays_in_planes(self, out)) {
+    plan.x = halve_axis(plan.x, &plan.width, self->orientation.mirror_x);
+    plan.y = halve_axis(plan.y, &plan.height, self->orientation.mirror_y);
+  }
+  return plan;
+}
+
+demand decoding_demand(const decoding *self, int plane) {
+  demand all = {{INFINITY, 0}, {INFINITY, 0}, 0, 0};
+  for (const output *out = self->outputs; out < self->outputs + self->count; out++) {
+    resizing plan = plan_of(self, out, plane);
+    all.x = (span){fmin(all.x.start, plan.x.start), fmax(all.x.end, plan.x.end)};
+    all.y = (span){fmin(all.y.start, plan.y.start), fmax(all.y.end, plan.y.end)};
+    all.x_scale = fmax(all.x_scale, plan.width / (plan.x.end - plan.x.start));
+    all.y_scale = fmax(all.y_scale, plan.height / (plan.y.end - plan.y.start));
+  }
+  return all;
+}
+
+static void expect(decoding *self, int plane, layout layout, sample_grid grid) {
+  for (output *out = self->outputs; out < self->outputs + self->count; out++) {
+    if (self->frames_ended > 0 && out->animation == NULL) continue;
+    resizing plan = plan_of(self, out, plane);
+    plan.x = (span){plan.x.start - grid.left, plan.x.end - grid.left};
+    plan.y = (span){plan.y.start - grid.top, plan.y.end - grid.top};
+    plan = plan_for_plane(plan, grid.x_scale, grid.y_scale);
+    out->resizers[plane] = resizer_new(plan, grid.width, grid.height, layout);
+  }
+}
+
+void decoding_expect_rows(decoding *self, layout layout, sample_grid grid) {
+  self->planes = 1;
+  expect(self, 0, layout, grid);
+}
+
+void decoding_expect_planes(decoding *self, int count, const sample_grid grids[], colour_standard standard) {
+  self->planes = count;
+  self->standard = standard;
+  for (int plane = 0; plane < count; plane++) expect(self, plane, GREY, grids[plane]);
+}
+
+void decoding_push(decoding *self, int plane, const uint8_t *row) {
+  for (output *out = self->outputs; out < self->outputs + self->count; out++) {
+    if (out->resizers[plane] != NULL) resizer_push(out->resizers[plane], row);
+  }
+}
+
+// Frees both.
+static picture with_alpha(picture colours, picture *alpha) {
+  picture result = picture_new(colours.width, colours.height, RGBA);
+  for (size_t i = 0; i < (size_t)result.width * result.height; i++) {
+    for (int c = 0; c < RGB; c++) result.pixels[i * RGBA + c] = colours.pixels[i * RGB + c];
+    result.pixels[i * RGBA + RGB] = alpha->pixels[i];
+  }
+  picture_free(&colours);
+  picture_free(alpha);
+  return result;
+}
+
+// The filter's overshoot can lift a premultiplied colour above its alpha. A picture that turns out to be opaque, as
+// most GIFs and screenshots do, loses its alpha.
+static void tidy_alpha(picture *self) {
+  uint8_t *pixel = self->pixels, least_alpha = 255;
+  for (size_t left = (size_t)self->width * self->height; left > 0; left--, pixel += RGBA) {
+    for (int c = 0; c < RGB; c++) pixel[c] = pixel[c] > pixel[3] ? pixel[3] : pixel[c];
+    least_alpha &= pixel[3];
+  }
+  if (least_alpha == 255) picture_to_rgb(self);
+}
+
+static void end_output(decoding *self, output *out, int duration_ms) {
+  rendition *rendition = out->rendition;
+  picture planes[RGBA];
+  for (int plane = 0; plane < self->planes; plane++) {
+    planes[plane] = resizer_finish(out->resizers[plane]);
+    out->resizers[plane] = NULL;
+  }
+  rendition->frames++;
+  if (self->planes == RGB && stays_in_planes(self, out)) {
+    for (int plane = 0; plane < RGB; plane++) picture_turn_upright(&planes[plane], self->orientation);
+    rendition->encoded = jpeg_encode_planes(planes, rendition->quality);
+    return;
+  }
+  picture frame = self->planes == 1 ? planes[0] : planes_to_rgb(planes, self->standard);
+  if (self->planes == RGBA) frame = with_alpha(frame, &planes[RGB]);
+  colour_transform_apply(self->colours, &frame);
+  if (frame.layout == RGBA) tidy_alpha(&frame);
+  picture_turn_upright(&frame, self->orientation);
+  if (out->animation != NULL) {
+    animation_add(out->animation, &frame, duration_ms);
+  } else if (rendition->encoder != NULL) {
+    rendition->encoded = rendition->encoder->encode(&frame, rendition->quality);
+  } else {
+    rendition->picture = frame;
+  }
+}
+
+bool decoding_end_frame(decoding *self, int duration_ms) {
+  bool wants_more = false;
+  for (output *out = self->outputs; out < self->outputs + self->count; out++) {
+    if (out->resizers[0] != NULL) end_output(self, out, duration_ms);
+    wants_more |= out->animation != NULL;
+  }
+  self->frames_ended++;
+  return wants_more;
+}
+
+bool decoding_take_frame(decoding *self, const picture *frame, int duration_ms) {
+  decoding_expect_rows(self, frame->layout, whole_grid(frame->width, frame->height));
+  for (int y = 0; y < frame->height; y++) decoding_push(self, 0, picture_row(frame, y));
+  return decoding_end_frame(self, duration_ms);
+}
+
+picture picture_resize(const picture *source, const framing *framing) {
+  rendition only = {.framing = *framing};
+  reader unnamed = {.key = "the picture"};
+  decoding *self = decoding_new(&unnamed, &only, 1);
+  decoding_start(self, &(picture_header){.width = source->width, .height = source->height}, UINT32_MAX);
+  decoding_take_frame(self, source, 0);
+  decoding_finish(self);
+  return only.picture;
+}

@@ -1,0 +1,39 @@
+// The formats that can be read. Each has a call that reads only its header, and one that decodes it. They are kept
+// apart, so that a module that only probes links no decoder.
+#pragma once
+
+#include "io/reader.h"
+#include "picture/orientation.h"
+
+typedef enum { NO_PICTURE, JPEG_FILE, PNG_FILE, WEBP_FILE, GIF_FILE, TIFF_FILE, HEIF_FILE } picture_file;
+
+// Looks only at the signature.
+picture_file picture_file_of(reader *source);
+
+typedef struct {
+  const char *format;
+  uint32_t width, height;  // As stored.
+  orientation orientation;
+  bool has_alpha;
+
+  // These three are zero for a still picture.
+  int frames;
+  int64_t duration_ms;
+  int plays;  // How many times the animation is shown. Zero is for ever.
+} picture_header;
+
+picture_header jpeg_probe(reader *source);
+picture_header png_probe(reader *source);
+picture_header webp_probe(reader *source);
+picture_header gif_probe(reader *source);
+picture_header tiff_probe(reader *source);
+picture_header heif_probe(reader *source);
+
+typedef struct decoding decoding;
+
+void jpeg_load(reader *source, decoding *decoding);
+void png_load(reader *source, decoding *decoding);
+void webp_load(reader *source, decoding *decoding);
+void gif_load(reader *source, decoding *decoding);
+void tiff_load(reader *source, decoding *decoding);
+void heif_load(reader *source, decoding *decoding);

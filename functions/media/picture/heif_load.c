@@ -1,0 +1,213 @@
+// Decodes a HEIC or AVIF picture one row of tiles at a time. Phones write tiles of 512 x 512 pixels, so a photograph of
+// any size needs a few megabytes.
+
+#include <math.h>
+
+#include "io/bytes.h"
+#include "picture/decoding.h"
+#include "picture/heif_tile.h"
+
+// Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
+static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
+
+enum {
+  IDENTITY_MATRIX = 0,
+  BT709_MATRIX = 1,
+  UNSPECIFIED = 2,
+  SMPTE240_MATRIX = 7,
+  YCGCO_MATRIX = 8,
+  BT2020_MATRIX = 9
+};
+enum { MATRIX_FROM_PRIMARIES = 12, BT2020_PRIMARIES = 9, DISPLAY_P3_PRIMARIES = 12 };
+enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219, NO_COLOUR = 128 };
+
+// One row of tiles, with samples of 8 bits.
+typedef struct {
+  heif_file *file;
+  const heif_item *item;
+  heif_grid grid;
+  tile_decoder *decoder;
+  tile_format format;  // Of the first tile.
+  picture planes[RGB];
+  int top, rows;  // In pixels of the picture.
+} band;
+
+static int smaller(int a, int b) { return a < b ? a : b; }
+static int x_shift(const band *self, int plane) { return plane > 0 ? self->format.chroma_x_shift : 0; }
+static int y_shift(const band *self, int plane) { return plane > 0 ? self->format.chroma_y_shift : 0; }
+static int shift_up(int length, int shift) { return (length + shift) >> shift; }
+
+static band band_open(heif_file *file, const heif_item *item, bool shrinks_much) {
+  require_decodable_size(file->source, item->width, item->height, MAX_FULLY_DECODED_PIXELS);
+  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .top = 0};
+  const heif_item *tile = self.grid.tiles[0];
+  require_decodable_size(file->source, tile->width, tile->height, MAX_FULLY_DECODED_PIXELS);
+  require_decodable_size(file->source, tile->width * self.grid.columns, tile->height * self.grid.rows,
+                         MAX_FULLY_DECODED_PIXELS + MAX_FULLY_DECODED_PIXELS / 8);
+  return self;
+}
+
+static void band_close(band *self) {
+  for (int plane = 0; plane < RGB; plane++) picture_free(&self->planes[plane]);
+  tile_decoder_free(self->decoder);
+  free(self->grid.tiles);
+}
+
+// The container's code points overrule those of the coded picture.
+static void band_take_format(band *self, tile_format format) {
+  const heif_item *first = self->grid.tiles[0];
+  heif_bytes stated = self->item->code_points.at != NULL ? self->item->code_points : first->code_points;
+  if (stated.at != NULL) {
+    format.primaries = heif_take(&stated, 2);
+    format.transfer = heif_take(&stated, 2);
+    int matrix = heif_take(&stated, 2);
+    if (matrix != UNSPECIFIED) format.matrix = matrix;
+    format.full_range = heif_take(&stated, 1) >> 7;
+  }
+  self->format = format;
+  bool splits_colour = (self->grid.columns > 1 && first->width % 2 && format.chroma_x_shift) ||
+                       (self->grid.rows > 1 && first->height % 2 && format.chroma_y_shift);
+  if (format.planes > 1 && splits_colour) heif_fail(self->file->source, "its tiles have an odd size");
+  for (int plane = 0; plane < format.planes; plane++) {
+    self->planes[plane] = picture_new(shift_up(self->item->width, x_shift(self, plane)),
+                                      shift_up(first->height, y_shift(self, plane)), GREY);
+  }
+}
+
+static void narrow_samples(uint8_t *to, const uint8_t *from, int count, int extra_bits) {
+  for (int x = 0; x < count; x++)
+    to[x] = clamp_to_byte((little16(from + 2 * x) + (1 << (extra_bits - 1))) >> extra_bits);
+}
+
+static void band_draw(band *self, const tile *tile, int left, int width) {
+  const tile_format *format = &tile->format, *first = &self->format;
+  if (format->planes != first->planes || format->chroma_x_shift != first->chroma_x_shift ||
+      format->chroma_y_shift != first->chroma_y_shift) {
+    heif_fail(self->file->source, "its tiles differ in format");
+  }
+  for (int plane = 0; plane < format->planes; plane++) {
+    int count = shift_up(width, x_shift(self, plane));
+    for (int y = 0; y < shift_up(self->rows, y_shift(self, plane)); y++) {
+      uint8_t *to = picture_row(&self->planes[plane], y) + (left >> x_shift(self, plane));
+      const uint8_t *from = tile->planes[plane] + y * tile->strides[plane];
+      if (format->bits > 8) {
+        narrow_samples(to, from, count, format->bits - 8);
+      } else {
+        memcpy(to, from, count);
+      }
+    }
+  }
+}
+
+// Decodes the next row of tiles, if there is one.
+static bool band_next(band *self) {
+  int width = self->grid.tiles[0]->width, height = self->grid.tiles[0]->height;
+  self->top += self->rows;
+  self->rows = smaller(height, self->item->height - self->top);
+  if (self->rows == 0) return false;
+  for (int column = 0; column < self->grid.columns; column++) {
+    tile tile = tile_decode(self->decoder, self->grid.tiles[self->top / height * self->grid.columns + column]);
+    if (self->format.planes == 0) band_take_format(self, tile.format);
+    band_draw(self, &tile, column * width, smaller(width, self->item->width - column * width));
+  }
+  return true;
+}
+
+static picture load_alpha(heif_file *file) {
+  const heif_item *item = file->alpha;
+  if (item->width != file->primary->width || item->height != file->primary->height) {
+    heif_fail(file->source, "its alpha plane has another size than its colours");
+  }
+  band band = band_open(file, item, false);
+  picture alpha = picture_new(item->width, item->height, GREY);
+  while (band_next(&band)) memcpy(picture_row(&alpha, band.top), band.planes[0].pixels, band.rows * alpha.width);
+  for (size_t i = 0; !band.format.full_range && i < (size_t)alpha.width * alpha.height; i++) {
+    alpha.pixels[i] = clamp_to_byte((alpha.pixels[i] - LIMITED_BLACK) * 255 / LIMITED_LEVELS);
+  }
+  band_close(&band);
+  return alpha;
+}
+
+static colour_standard standard_of(const band *band) {
+  bool full_range = band->format.full_range;
+  int matrix = band->format.planes == 1 ? UNSPECIFIED : band->format.matrix, primaries = band->format.primaries;
+  if (matrix == MATRIX_FROM_PRIMARIES) {
+    if (primaries == DISPLAY_P3_PRIMARIES) return (colour_standard){0.2290, 0.0793, full_range};
+    matrix = primaries == BT2020_PRIMARIES ? BT2020_MATRIX : BT709_MATRIX;
+  }
+  switch (matrix) {
+    case IDENTITY_MATRIX: return (colour_standard){0, 0, full_range};
+    case BT709_MATRIX: return (colour_standard){0.2126, 0.0722, full_range};
+    case SMPTE240_MATRIX: return (colour_standard){0.212, 0.087, full_range};
+    case BT2020_MATRIX: return (colour_standard){0.2627, 0.0593, full_range};
+    default:
+      if (matrix >= YCGCO_MATRIX) heif_fail(band->file->source, "its matrix of colours is a rare one");
+      return (colour_standard){JPEG_COLOURS.red, JPEG_COLOURS.blue, full_range};
+  }
+}
+
+static colour_transform *transform_of(const band *band) {
+  heif_bytes profile = band->item->profile.at != NULL ? band->item->profile : band->grid.tiles[0]->profile;
+  if (profile.at == NULL) return colour_transform_from_code_points(band->format.primaries, band->format.transfer);
+  // An ICC profile names its model in its bytes 16 to 19. Grey samples may have either kind.
+  size_t length = profile.end - profile.at;
+  bool is_grey = band->format.planes == 1 && length >= 20 && memcmp(profile.at + 16, "GRAY", 4) == 0;
+  return colour_transform_from_profile(profile.at, length, is_grey ? GREY_MODEL : RGB_MODEL);
+}
+
+// A grey picture gets planes of colour that are one sample each.
+static void expect_planes(const band *band, decoding *decoding, colour_standard standard, bool has_alpha) {
+  const heif_item *item = band->item;
+  sample_grid grids[RGBA];
+  for (int plane = 0; plane < RGBA; plane++) {
+    int x = plane < RGB ? x_shift(band, plane) : 0, y = plane < RGB ? y_shift(band, plane) : 0;
+    grids[plane] = (sample_grid){
+        shift_up(item->width, x), shift_up(item->height, y), 1.0 / (1 << x), 1.0 / (1 << y), -item->left, -item->top};
+    if (plane >= band->format.planes && plane < RGB) {
+      grids[plane] = (sample_grid){1, 1, 1.0 / item->width, 1.0 / item->height, 0, 0};
+    }
+  }
+  decoding_expect_planes(decoding, has_alpha ? RGBA : RGB, grids, standard);
+  for (int plane = band->format.planes; plane < RGB; plane++) decoding_push(decoding, plane, (uint8_t[]){NO_COLOUR});
+}
+
+// RGB is linear in these planes, so moving each sample towards its value for black premultiplies the pixel.
+static void premultiply_plane(uint8_t *row, int count, const uint8_t *alpha, int shift, int black) {
+  for (int x = 0; x < count; x++) row[x] = (row[x] * alpha[x << shift] + black * (255 - alpha[x << shift]) + 127) / 255;
+}
+
+static void push_band(band *band, decoding *decoding, colour_standard standard, const picture *alpha) {
+  for (int plane = 0; plane < band->format.planes; plane++) {
+    int black = plane > 0 && standard.red > 0 ? NO_COLOUR : standard.full_range ? 0 : LIMITED_BLACK;
+    for (int y = 0; y < shift_up(band->rows, y_shift(band, plane)); y++) {
+      uint8_t *row = picture_row(&band->planes[plane], y);
+      if (alpha->pixels != NULL && !band->item->is_premultiplied) {
+        const uint8_t *alphas = picture_row(alpha, band->top + (y << y_shift(band, plane)));
+        premultiply_plane(row, band->planes[plane].width, alphas, x_shift(band, plane), black);
+      }
+      decoding_push(decoding, plane, row);
+    }
+  }
+}
+
+void heif_load(reader *source, decoding *decoding) {
+  heif_file file = heif_open(source);
+  picture_header header = heif_header(&file);
+  decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
+  picture alpha = file.alpha != NULL ? load_alpha(&file) : (picture){0};
+
+  demand wanted = decoding_demand(decoding, 0);
+  band band = band_open(&file, file.primary, fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS);
+  band_next(&band);
+  colour_standard standard = standard_of(&band);
+  decoding_set_colours(decoding, transform_of(&band));
+  expect_planes(&band, decoding, standard, header.has_alpha);
+  do push_band(&band, decoding, standard, &alpha);
+  while (band_next(&band));
+  for (int y = 0; y < alpha.height; y++) decoding_push(decoding, RGB, picture_row(&alpha, y));
+
+  picture_free(&alpha);
+  band_close(&band);
+  heif_close(&file);
+  decoding_end_frame(decoding, 0);
+}

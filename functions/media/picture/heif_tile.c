@@ -1,0 +1,157 @@
+#include "picture/heif_tile.h"
+
+#include <dav1d/dav1d.h>
+#include <libavutil/pixdesc.h>
+
+#include "io/ffmpeg.h"
+
+// Encoders round a picture up to whole blocks. One that is larger still than its item claims is a bomb.
+enum { MAX_PADDING = 128 };
+
+// Several tiles may name the same bytes, so a small file could otherwise have gigabytes parsed.
+enum { MAX_READS_OF_A_BYTE = 4, SPARE_BYTES = 1 << 20 };
+
+struct tile_decoder {
+  heif_file *file;
+  bool shrinks_much;
+  buffer data;
+  int64_t bytes_decoded;
+
+  AVCodecContext *hevc;
+  const uint8_t *hevc_configuration;
+  AVFrame *frame;
+
+  Dav1dContext *av1;
+  Dav1dPicture av1_picture;
+};
+
+tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much) {
+  tile_decoder *self = dw_alloc(sizeof *self);
+  self->file = file;
+  self->shrinks_much = shrinks_much;
+  return self;
+}
+
+void tile_decoder_free(tile_decoder *self) {
+  av_frame_free(&self->frame);
+  avcodec_free_context(&self->hevc);
+  if (self->av1 != NULL) {
+    dav1d_picture_unref(&self->av1_picture);
+    dav1d_close(&self->av1);
+  }
+  buffer_free(&self->data);
+  free(self);
+}
+
+static void check(const tile_decoder *self, int status) {
+  if (status == -ENOMEM) dw_fail("memory_limit", "%s needs too much memory", self->file->source->key);
+  if (status < 0) heif_fail(self->file->source, "a tile cannot be decoded, or is larger than it claims");
+}
+
+static int64_t most_pixels(const heif_item *item) {
+  return (int64_t)(item->width + MAX_PADDING) * (item->height + MAX_PADDING);
+}
+
+static void open_hevc(tile_decoder *self, const heif_item *item) {
+  const AVCodec *codec = hevc_decoder();
+  if (codec == NULL) heif_fail(self->file->source, "this build leaves out HEVC");
+  av_log_set_level(AV_LOG_QUIET);
+  avcodec_free_context(&self->hevc);
+  if (self->frame == NULL) self->frame = av_frame_alloc();
+  AVCodecContext *hevc = self->hevc = avcodec_alloc_context3(codec);
+  size_t length = item->configuration.end - item->configuration.at;
+  if (hevc == NULL || self->frame == NULL) check(self, -ENOMEM);
+  hevc->extradata = av_mallocz(length + AV_INPUT_BUFFER_PADDING_SIZE);
+  if (hevc->extradata == NULL) check(self, -ENOMEM);
+  memcpy(hevc->extradata, item->configuration.at, hevc->extradata_size = length);
+  hevc->thread_count = 1;
+  hevc->max_pixels = most_pixels(item);
+  hevc->err_recognition = AV_EF_EXPLODE;
+  hevc->skip_loop_filter = self->shrinks_much ? AVDISCARD_ALL : AVDISCARD_DEFAULT;
+  check(self, avcodec_open2(hevc, codec, NULL));
+  self->hevc_configuration = item->configuration.at;
+}
+
+static tile decode_hevc(tile_decoder *self, const heif_item *item) {
+  if (item->configuration.at == NULL) heif_fail(self->file->source, "a tile has no configuration");
+  if (self->hevc_configuration != item->configuration.at) open_hevc(self, item);
+  AVFrame *frame = self->frame;
+  av_frame_unref(frame);
+  avcodec_flush_buffers(self->hevc);
+  AVPacket *packet = av_packet_alloc();
+  check(self, packet == NULL ? -ENOMEM : av_new_packet(packet, self->data.length));
+  memcpy(packet->data, self->data.bytes, self->data.length);
+  int status = avcodec_send_packet(self->hevc, packet);
+  // FFmpeg reports a picture over `max_pixels` as a lack of memory.
+  check(self, (int64_t)self->hevc->width * self->hevc->height > self->hevc->max_pixels ? -EINVAL : status);
+  av_packet_free(&packet);
+  check(self, avcodec_send_packet(self->hevc, NULL));
+  check(self, avcodec_receive_frame(self->hevc, frame));
+
+  const AVPixFmtDescriptor *pixels = av_pix_fmt_desc_get(frame->format);
+  return (tile){
+      .format = {pixels->nb_components, pixels->log2_chroma_w, pixels->log2_chroma_h, pixels->comp[0].depth,
+                 frame->color_primaries, frame->color_trc, frame->colorspace, frame->color_range == AVCOL_RANGE_JPEG},
+      .width = frame->width,
+      .height = frame->height,
+      .planes = {frame->data[0], frame->data[1], frame->data[2]},
+      .strides = {frame->linesize[0], frame->linesize[1], frame->linesize[2]},
+  };
+}
+
+static void open_av1(tile_decoder *self, const heif_item *item) {
+  Dav1dSettings settings;
+  dav1d_default_settings(&settings);
+  settings.n_threads = settings.max_frame_delay = 1;
+  settings.all_layers = false;
+  settings.frame_size_limit = most_pixels(item);
+  settings.logger.callback = NULL;
+  settings.apply_grain = !self->shrinks_much;
+  settings.inloop_filters = self->shrinks_much ? DAV1D_INLOOPFILTER_NONE : DAV1D_INLOOPFILTER_ALL;
+  check(self, dav1d_open(&self->av1, &settings));
+}
+
+static tile decode_av1(tile_decoder *self, const heif_item *item) {
+  if (self->av1 == NULL) open_av1(self, item);
+  Dav1dPicture *picture = &self->av1_picture;
+  dav1d_picture_unref(picture);
+  dav1d_flush(self->av1);
+  Dav1dData data;
+  uint8_t *bytes = dav1d_data_create(&data, self->data.length);
+  if (bytes == NULL) check(self, -ENOMEM);
+  memcpy(bytes, self->data.bytes, self->data.length);
+  check(self, dav1d_send_data(self->av1, &data));
+  check(self, dav1d_get_picture(self->av1, picture));
+
+  const Dav1dSequenceHeader *sequence = picture->seq_hdr;
+  enum Dav1dPixelLayout layout = picture->p.layout;
+  return (tile){
+      .format = {layout == DAV1D_PIXEL_LAYOUT_I400 ? 1 : RGB, layout != DAV1D_PIXEL_LAYOUT_I444,
+                 layout == DAV1D_PIXEL_LAYOUT_I420, picture->p.bpc, sequence->pri, sequence->trc, sequence->mtrx,
+                 sequence->color_range},
+      .width = picture->p.w,
+      .height = picture->p.h,
+      .planes = {picture->data[0], picture->data[1], picture->data[2]},
+      .strides = {picture->stride[0], picture->stride[1], picture->stride[1]},
+  };
+}
+
+tile tile_decode(tile_decoder *self, const heif_item *item) {
+  const reader *source = self->file->source;
+  bool is_av1 = strcmp(item->type, "av01") == 0;
+  if (!is_av1 && strcmp(item->type, "hvc1") != 0) {
+    dw_fail("bad_media", "%s is an unsupported HEIF picture: its item is of the type \"%s\"", source->key, item->type);
+  }
+  self->data.length = 0;
+  heif_read_item(self->file, item, &self->data);
+  self->bytes_decoded += self->data.length;
+  if (self->data.length == 0) heif_fail(source, "a tile is empty");
+  if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
+    dw_fail("too_large", "%s is too large: its tiles name the same bytes again and again", source->key);
+  }
+  tile result = is_av1 ? decode_av1(self, item) : decode_hevc(self, item);
+  if (result.width < (int)item->width || result.height < (int)item->height) {
+    heif_fail(source, "a tile is smaller than it claims");
+  }
+  return result;
+}

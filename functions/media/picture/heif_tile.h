@@ -1,0 +1,29 @@
+// Decodes the coded pictures in a HEIC or AVIF file: HEVC with FFmpeg, and AV1 with dav1d.
+#pragma once
+
+#include "picture/heif_file.h"
+
+// What the coded picture itself says of its samples.
+typedef struct {
+  int planes;                          // One for grey, or three.
+  int chroma_x_shift, chroma_y_shift;  // Whether the planes of colour have half the width, and half the height.
+  int bits;                            // Samples of more than 8 take two bytes.
+  int primaries, transfer, matrix;     // The code points of ITU-T H.273.
+  bool full_range;
+} tile_format;
+
+typedef struct {
+  tile_format format;
+  int width, height;
+  const uint8_t *planes[RGB];
+  ptrdiff_t strides[RGB];
+} tile;
+
+typedef struct tile_decoder tile_decoder;
+
+// A picture that will shrink much is decoded without the filters that smooth the edges of its blocks.
+tile_decoder *tile_decoder_new(heif_file *file, bool shrinks_much);
+void tile_decoder_free(tile_decoder *self);
+
+// The result is at least as large as the item claims, and is valid until the next call.
+tile tile_decode(tile_decoder *self, const heif_item *item);

@@ -1,0 +1,133 @@
+#include "picture/jpeg_scan.h"
+
+#include <jerror.h>
+
+enum { ESCAPE = 0xFF, RESTART_MARKERS = 8 };
+
+static int next_byte(jpeg_scan *self) {
+  struct jpeg_source_mgr *input = self->jpeg->src;
+  if (input->bytes_in_buffer == 0) {
+    if (self->source->position >= self->source->size) return END_OF_FILE;
+    input->fill_input_buffer(self->jpeg);
+  }
+  input->bytes_in_buffer--;
+  return *input->next_input_byte++;
+}
+
+// Copies whole words until one holds an escape, and returns how many bytes came before it.
+static __attribute__((noinline)) size_t copy_until_escape(uint8_t *to, const uint8_t *from, size_t count) {
+  const uint64_t ONES = UINT64_MAX / 255;
+  size_t done = 0;
+  for (uint64_t word; done + sizeof word <= count; done += sizeof word) {
+    memcpy(&word, from + done, sizeof word);
+    memcpy(to + done, &word, sizeof word);
+    uint64_t escapes = (~word - ONES) & word & ONES << 7;
+    if (escapes != 0) return done + __builtin_ctzll(escapes) / 8;
+  }
+  return done;
+}
+
+static void top_up(jpeg_scan *self) {
+  self->length -= self->used_bits / 8;
+  memmove(self->bytes, self->bytes + self->used_bits / 8, self->length);
+  self->used_bits %= 8;
+  struct jpeg_source_mgr *input = self->jpeg->src;
+  while (self->marker == 0 && self->length < CHUNK_BYTES) {
+    size_t room = CHUNK_BYTES - 1 - self->length, held = input->bytes_in_buffer;
+    size_t copied = copy_until_escape(self->bytes + self->length, input->next_input_byte, held < room ? held : room);
+    self->length += copied;
+    input->next_input_byte += copied;
+    input->bytes_in_buffer -= copied;
+
+    int byte = next_byte(self);
+    if (byte == END_OF_FILE) self->marker = END_OF_FILE;
+    if (byte == ESCAPE) {
+      while ((self->marker = next_byte(self)) == ESCAPE) continue;
+    }
+    if (self->marker == 0) self->bytes[self->length++] = byte;
+  }
+}
+
+static void hold_a_unit(jpeg_scan *self) {
+  if (self->marker == 0 && self->used_bits + 8 * MAX_UNIT_BYTES > 8 * self->length) top_up(self);
+}
+
+static bool has_overrun(const jpeg_scan *self) { return self->used_bits > 8 * self->length; }
+
+static size_t bytes_left(const jpeg_scan *self) { return self->length - (self->used_bits + 7) / 8; }
+
+// An encoder fills the last byte of a segment with ones.
+static bool is_at_padding(const jpeg_scan *self) {
+  unsigned padding = (1u << -self->used_bits % 8) - 1;
+  return (self->bytes[self->used_bits / 8] & padding) == padding;
+}
+
+// Passes over what is left of the segment, and returns the marker that ends it.
+static int next_segment(jpeg_scan *self) {
+  while (self->marker == 0) {
+    self->used_bits = 8 * self->length;
+    top_up(self);
+  }
+  int marker = self->marker;
+  self->used_bits = self->length = self->marker = self->empty_blocks = 0;
+  memset(self->averages, 0, sizeof self->averages);
+  return marker;
+}
+
+static void restart(jpeg_scan *self, int number) {
+  hold_a_unit(self);
+  if (bytes_left(self) > MAX_STRAY_BYTES) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, bytes_left(self), self->marker);
+  int marker = next_segment(self);
+  if (marker == END_OF_FILE) reader_fail_truncated(self->source);
+  if (marker != JPEG_RST0 + number) ERREXIT2(self->jpeg, JWRN_MUST_RESYNC, marker, number);
+}
+
+void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read) {
+  int interval = self->jpeg->restart_interval > 0 ? (int)self->jpeg->restart_interval : INT32_MAX;
+  for (int x = 0; x < self->units_across;) {
+    int unit = row * self->units_across + x;
+    if (unit > 0 && unit % interval == 0) restart(self, (unit / interval - 1) % RESTART_MARKERS);
+    int to_restart = interval - unit % interval;
+    int end = to_restart < self->units_across - x ? x + to_restart : self->units_across;
+    while (x < end) {
+      hold_a_unit(self);
+      x = read(self, row, x, end);
+      if (self->marker == END_OF_FILE && (x < 0 || has_overrun(self))) reader_fail_truncated(self->source);
+      if (x < 0) ERREXIT(self->jpeg, JWRN_HUFF_BAD_CODE);
+      if (has_overrun(self)) ERREXIT(self->jpeg, JWRN_HIT_MARKER);
+    }
+  }
+}
+
+// A decoder that has passed through damage soon falls into step with the codes again, but has miscounted the units.
+// What is left over then is the true end of the scan: whole units, and then padding. A camera's filler is not.
+static bool rest_is_picture(jpeg_scan *self, unit_reader *read) {
+  for (;;) {
+    hold_a_unit(self);
+    if (read(self, 0, 0, 1) < 0 || has_overrun(self)) return false;
+    if (self->marker != 0 && bytes_left(self) == 0) return is_at_padding(self);
+  }
+}
+
+static bool rest_is_zeros(const jpeg_scan *self) {
+  size_t at = self->length - bytes_left(self);
+  while (at < self->length && self->bytes[at] == 0) at++;
+  return at == self->length;
+}
+
+int jpeg_scan_finish(jpeg_scan *self, unit_reader *read) {
+  hold_a_unit(self);
+  size_t left = bytes_left(self);
+  bool is_harmless = left <= MAX_STRAY_BYTES || rest_is_zeros(self) ||
+                     (read != NULL && is_at_padding(self) && !rest_is_picture(self, read));
+  if (!is_harmless) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
+  return next_segment(self);
+}
+
+int jpeg_scan_skip(jpeg_scan *self) {
+  int marker;
+  do marker = next_segment(self);
+  while (marker >= JPEG_RST0 && marker < JPEG_RST0 + RESTART_MARKERS);
+  if (marker == END_OF_FILE) reader_fail_truncated(self->source);
+  return marker;
+}

@@ -1,0 +1,68 @@
+// Reads the Huffman-coded scans of a JPEG, while libjpeg reads the headers between them.
+//
+// libjpeg would rebuild every coefficient and then ignore most of them. These readers decode only those that a
+// component keeps, and pass over the rest, which is several times faster.
+#pragma once
+
+#include "picture/jpeg_component.h"
+#include "picture/jpeg_huffman.h"
+
+enum { MAX_UNIT_BYTES = D_MAX_BLOCKS_IN_MCU * DCTSIZE2 * (MAX_CODE_BITS + MAX_VALUE_BITS) / 8 + 16 };
+enum { CHUNK_BYTES = 4 * MAX_UNIT_BYTES };
+
+// What ends a segment at the end of the file, in place of a marker.
+enum { END_OF_FILE = -1 };
+
+typedef struct {
+  j_decompress_ptr jpeg;
+  const reader *source;
+  int units_across, units_down;
+
+  // The scan's bytes up to the next marker, a chunk at a time, and without their escapes.
+  size_t used_bits, length;
+  int marker;  // Zero until the chunk reaches it.
+  uint8_t bytes[CHUNK_BYTES + MAX_UNIT_BYTES];
+
+  // What passes from one unit to the next, until a restart marker.
+  int averages[RGB];
+  int empty_blocks;
+
+  jpeg_component components[RGB];
+} jpeg_scan;
+
+// Reads the units of `row` from `first` towards `end`, up to jpeg_scan_last_start. Returns the next one, or -1
+// at a code that cannot be right. It must call nothing that may pause, which would slow it down with the means to.
+typedef int unit_reader(jpeg_scan *self, int row, int first, int end);
+
+static inline bits jpeg_scan_borrow_bits(const jpeg_scan *self) {
+  bits in = {.next = self->bytes + self->used_bits / 8};
+  bits_refill(&in);
+  bits_drop(&in, self->used_bits % 8);
+  return in;
+}
+
+static inline size_t jpeg_scan_used_bits(const jpeg_scan *self, const bits *in) {
+  return 8 * (in->next - self->bytes) - in->count;
+}
+
+// The most bits that may be used when a unit begins, if the chunk is to hold all of that unit.
+static inline size_t jpeg_scan_last_start(const jpeg_scan *self) {
+  return 8 * (self->length - (self->marker == 0 ? MAX_UNIT_BYTES : 0));
+}
+
+// Reads one row of units, with the restart markers in it.
+void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read);
+
+// Ends a scan whose rows have all been read, and returns the marker that follows it. Damage often shows only as bytes
+// that are left over here, but some cameras leave bytes too. If `read` is not NULL, it is used to tell them apart.
+int jpeg_scan_finish(jpeg_scan *self, unit_reader *read);
+
+// Passes over a whole scan, and returns the marker that follows it.
+int jpeg_scan_skip(jpeg_scan *self);
+
+// Call these after jpeg_read_header. They are true of grey and of YCbCr, as cameras and editors write them.
+bool jpeg_is_plain_sequential(j_decompress_ptr jpeg);
+bool jpeg_is_plain_progressive(j_decompress_ptr jpeg);
+
+void jpeg_read_sequential(jpeg_scan *self, decoding *decoding);
+void jpeg_read_progressive(jpeg_scan *self, decoding *decoding);

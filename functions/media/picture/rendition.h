@@ -1,0 +1,19 @@
+// Makes several pictures from one decoding of a stored one.
+#pragma once
+
+#include "picture/encoding.h"
+
+enum { MAX_RENDITIONS = 16 };
+
+typedef struct {
+  framing framing;
+  const picture_encoder *encoder;  // NULL leaves the result in `picture`.
+  int quality;
+
+  // The result. An animated source gives several frames in WebP, and its first frame in any other format.
+  int width, height, frames;
+  buffer encoded;
+  picture picture;
+} rendition;
+
+void picture_render(const char *key, rendition renditions[], int count);

@@ -1,0 +1,49 @@
+/*
+ * Pictures for C functions: the library that the shipped `thumbnail` is made of. `driftwood build` links it when a
+ * source includes this header. docs/functions.md has an example.
+ *
+ * It reads JPEG, PNG, WebP, HEIC, AVIF, GIF and TIFF, and of an animation the first frame. A picture in memory is
+ * upright and in sRGB. As in the rest of the SDK, a call that cannot do its job ends the function with a message.
+ */
+#ifndef DRIFTWOOD_PICTURE_H
+#define DRIFTWOOD_PICTURE_H
+
+#include "driftwood.h"
+
+/* Rows follow one another from the top, without gaps. You may change the pixels. */
+typedef struct {
+  int width, height;
+  int channels; /* 1 for grey, 3 for RGB, or 4 for RGBA whose colours are multiplied by their alpha */
+  uint8_t *pixels;
+} dw_picture;
+
+/*
+ * A size to shrink to. A picture keeps its shape and is never enlarged, and a side of zero is unlimited. With `cover`,
+ * the picture is cut to the shape of the box, so that it fills it. The gravity then says which part stays: -1 is the
+ * left or the top, 0 is the middle, and 1 is the right or the bottom.
+ */
+typedef struct {
+  int width, height;
+  bool cover;
+  double gravity_x, gravity_y;
+} dw_box;
+
+/* Shrinks while it decodes, which is far cheaper than resizing afterwards. (dw_box){0} gives the whole picture. */
+dw_picture dw_picture_open(const char *key, dw_box box);
+
+/* These two replace the picture with the result. */
+void dw_picture_resize(dw_picture *picture, dw_box box);
+void dw_picture_crop(dw_picture *picture, int left, int top, int width, int height);
+
+/*
+ * Writes JPEG, WebP or PNG, as the key's extension says, with that content type and no metadata. A key without an
+ * extension gets JPEG. The quality is from 1 to 100, or 0 for the usual one. The picture is yours to free.
+ */
+dw_info dw_picture_save(const char *key, const dw_picture *picture, int quality);
+
+/* The same, and AVIF too. That encoder adds 2 MiB to a module, and a while to its deployment. */
+dw_info dw_picture_save_with_avif(const char *key, const dw_picture *picture, int quality);
+
+void dw_picture_free(dw_picture *picture);
+
+#endif

@@ -1,0 +1,126 @@
+package dev.driftwood.lab.functions;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Joins HEIC files of one tile each into the grid that phones write, which none of Debian's encoders can. The tests have
+ * libheif read the result too.
+ */
+final class TiledHeic {
+    private static final int GRID_ID = 1;
+    private static final int FIRST_TILE_ID = 2;
+    private static final int ESSENTIAL = 0x80;
+
+    private final List<byte[]> tiles;
+    private final int side;
+    private final List<byte[]> gridProperties = new ArrayList<>();
+
+    /** The tiles are squares of {@code side} pixels, row by row, from one encoder with one setting. */
+    TiledHeic(List<byte[]> tiles, int side) {
+        this.tiles = tiles;
+        this.side = side;
+    }
+
+    TiledHeic withProfile(byte[] icc) {
+        gridProperties.add(box("colr", ascii("prof"), icc));
+        return this;
+    }
+
+    TiledHeic turned(int quartersAnticlockwise) {
+        gridProperties.add(box("irot", bytes(quartersAnticlockwise)));
+        return this;
+    }
+
+    byte[] write(int columns, int width, int height) {
+        byte[] brands = box("ftyp", ascii("heic"), ints(0), ascii("mif1heic"));
+        byte[] grid = join(bytes(0, 1, tiles.size() / columns - 1, columns - 1), ints(width, height));
+        var items = new ArrayList<>(List.of(grid));
+        tiles.forEach(tile -> items.add(contentsOf(tile, "mdat")));
+        int dataStart = brands.length + index(items, 0, width, height).length + 8;
+        return join(brands, index(items, dataStart, width, height), box("mdat", items.toArray(byte[][]::new)));
+    }
+
+    private byte[] index(List<byte[]> items, int dataStart, int width, int height) {
+        byte[] entries = join(ints(0), shorts(items.size()));
+        byte[] locations = join(ints(0), bytes(0x44, 0), shorts(items.size()));
+        byte[] references = shorts(GRID_ID, tiles.size());
+        byte[] associations = join(ints(0, items.size()), shorts(GRID_ID), bytes(1 + gridProperties.size(), 3));
+        for (int i = 0; i < gridProperties.size(); i++) {
+            associations = join(associations, bytes(ESSENTIAL | (4 + i)));
+        }
+        for (int id = GRID_ID, at = dataStart; id <= items.size(); id++) {
+            int length = items.get(id - GRID_ID).length;
+            boolean isTile = id >= FIRST_TILE_ID;
+            byte[] entry =
+                    box("infe", bytes(2, 0, 0, isTile ? 1 : 0), shorts(id, 0), ascii(isTile ? "hvc1\0" : "grid\0"));
+            entries = join(entries, entry);
+            locations = join(locations, shorts(id, 0, 1), ints(at, length));
+            at += length;
+            if (isTile) {
+                references = join(references, shorts(id));
+                associations = join(associations, shorts(id), bytes(2, ESSENTIAL | 1, 2));
+            }
+        }
+        byte[] properties = box(
+                "ipco",
+                box("hvcC", contentsOf(tiles.getFirst(), "hvcC")),
+                box("ispe", ints(0, side, side)),
+                box("ispe", ints(0, width, height)),
+                join(gridProperties.toArray(byte[][]::new)));
+        return box(
+                "meta",
+                ints(0),
+                box("hdlr", ints(0, 0), ascii("pict"), ints(0, 0, 0), bytes(0)),
+                box("pitm", ints(0), shorts(GRID_ID)),
+                box("iinf", entries),
+                box("iref", ints(0), box("dimg", references)),
+                box("iprp", properties, box("ipma", associations)),
+                box("iloc", locations));
+    }
+
+    private static byte[] contentsOf(byte[] file, String type) {
+        int at = new String(file, ISO_8859_1).indexOf(type);
+        return Arrays.copyOfRange(file, at + 4, at - 4 + ByteBuffer.wrap(file).getInt(at - 4));
+    }
+
+    private static byte[] box(String type, byte[]... parts) {
+        byte[] contents = join(parts);
+        return join(ints(8 + contents.length), ascii(type), contents);
+    }
+
+    private static byte[] join(byte[]... parts) {
+        var joined = new ByteArrayOutputStream();
+        Arrays.stream(parts).forEach(joined::writeBytes);
+        return joined.toByteArray();
+    }
+
+    private static byte[] bytes(int... values) {
+        return numbers(1, values);
+    }
+
+    private static byte[] shorts(int... values) {
+        return numbers(2, values);
+    }
+
+    private static byte[] ints(int... values) {
+        return numbers(4, values);
+    }
+
+    private static byte[] numbers(int size, int... values) {
+        var written = new ByteArrayOutputStream();
+        for (int value : values) {
+            written.write(ByteBuffer.allocate(4).putInt(value).array(), 4 - size, size);
+        }
+        return written.toByteArray();
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(ISO_8859_1);
+    }
+}
