@@ -6,7 +6,7 @@ size_node() {
   local config=${*: -1} memory=
   config=${config#--config=}
   if [ -r "$config" ]; then
-    memory=$(sed -nE 's/^\s*memory\s*[=:]\s*([0-9]+) ?([kmgt]?)(i?b)?\s*$/\1\2/Ip' "$config" | tail -n 1)
+    memory=$(sed -nE 's/^\s*memory\s*[=:[:space:]]\s*([0-9]+) ?([kmgt]?)(i?b)?\s*$/\1\2/Ip' "$config" | tail -n 1)
   fi
   options+=("-XX:MaxRAM=${memory:-3g}")
 }

@@ -110,6 +110,10 @@ public final class Driftwood {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_WIDTH)
+                .setExecutionStrategy(given -> {
+                    IneffectiveOptions.refuseIn(given);
+                    return new CommandLine.RunLast().execute(given);
+                })
                 .setParameterExceptionHandler((e, _) -> explainUsage(e))
                 .setExecutionExceptionHandler(Driftwood::explainFailure);
     }

@@ -1,14 +1,20 @@
 package dev.driftwood.cli.bench;
 
+import dev.driftwood.lab.LabException;
 import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** For benchmarks whose load is a share, or a multiple, of the cluster's goodput. */
 final class CapacityOption {
     @Option(names = "--capacity", paramLabel = "N", description = "The mix's goodput, if known. Saves the search.")
-    double perSecond;
+    @Nullable
+    Double perSecond;
 
     OptionalDouble known() {
-        return perSecond > 0 ? OptionalDouble.of(perSecond) : OptionalDouble.empty();
+        if (perSecond != null && perSecond <= 0) {
+            throw new LabException("--capacity must be above zero");
+        }
+        return perSecond == null ? OptionalDouble.empty() : OptionalDouble.of(perSecond);
     }
 }

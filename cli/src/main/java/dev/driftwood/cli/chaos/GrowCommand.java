@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "grow",
         header = "Grow a cluster from 6 nodes to 60 under load, check every promise, and report how even it is.",
-        description = "It lasts until the cluster is at rest, whatever --minutes says. Each node takes about 0.5 GiB.",
+        description =
+                "It lasts until the cluster is at rest, and so takes no --minutes. Each node takes about 0.5 GiB.",
         footer = {"", "Example:", "  ./driftwood chaos grow --to 24 --kills 4 --rate 30"})
 final class GrowCommand implements Callable<Integer> {
     private static final ClusterSpec SMALL_NODES = Campaign.cluster(6, 0)

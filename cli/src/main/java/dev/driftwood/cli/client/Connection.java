@@ -34,9 +34,8 @@ public final class Connection {
             paramLabel = "URL",
             split = ",",
             defaultValue = "${env:DRIFTWOOD_URL}",
-            description =
-                    "Nodes of a cluster elsewhere, unless --dir is given. Default: $DRIFTWOOD_URL. Its token is read"
-                            + " from $DRIFTWOOD_TOKEN, and its own authority's certificate from the file $DRIFTWOOD_CA.")
+            description = "Nodes of a cluster elsewhere, in place of --dir. Default: $DRIFTWOOD_URL. Its token is read"
+                    + " from $DRIFTWOOD_TOKEN, and its own authority's certificate from the file $DRIFTWOOD_CA.")
     List<URI> urls = new ArrayList<>();
 
     /** Clients of the nodes at these addresses, with the token and the authority from the environment. */

@@ -5,6 +5,7 @@ import dev.driftwood.cli.Output;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Response;
 import java.net.http.HttpRequest.BodyPublishers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,8 +28,12 @@ public final class UrlCommand implements Runnable {
     @Parameters(index = "1", paramLabel = "ARGUMENTS", description = "A JSON object.")
     String arguments;
 
-    @Option(names = "--expires-in", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
-    long seconds = 3600;
+    @Option(
+            names = "--expires-in",
+            paramLabel = "SECONDS",
+            description = "Default: an hour, if the cluster allows that.")
+    @Nullable
+    Long seconds;
 
     @Mixin
     Output output;
@@ -39,7 +44,8 @@ public final class UrlCommand implements Runnable {
     @Override
     public void run() {
         DriftwoodClient client = connection.client();
-        String target = "/v1/functions/" + DriftwoodClient.escape(function) + "/urls?expires_in=" + seconds;
+        String target = "/v1/functions/" + DriftwoodClient.escape(function) + "/urls"
+                + (seconds == null ? "" : "?expires_in=" + seconds);
         Response signed = Replies.require(client.send("POST", target, BodyPublishers.ofString(arguments)));
         String url = client.url().resolve(signed.json().path("url").asText()).toString();
         output.print(((ObjectNode) signed.json()).put("url", url), url);

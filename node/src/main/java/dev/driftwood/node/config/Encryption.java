@@ -33,7 +33,16 @@ record Encryption(ConfigFile file, Optional<Tls> tls, List<Port> excused) {
             Optional<Revocations> revocations = file.has(Setting.TLS_REVOKED)
                     ? Optional.of(new Revocations(file.required(Setting.TLS_REVOKED, file::resolve), files.authority()))
                     : Optional.empty();
-            return new Encryption(file, Optional.of(new Tls(node, files, revocations)), excused);
+            var tls = new Tls(node, files, revocations);
+            if (excused.containsAll(List.of(Port.values()))) {
+                throw file.mistake(
+                        "'tls.plaintext' names both ports, so the certificate would not be used. Remove one or the other");
+            }
+            if (excused.contains(Port.PEERS) && revocations.isPresent()) {
+                throw file.mistake(
+                        "'tls.revoked' would shut nobody out, because 'tls.plaintext' names peers. Remove one or the other");
+            }
+            return new Encryption(file, Optional.of(tls), excused);
         } catch (IOException e) {
             throw file.mistake("TLS cannot be used: " + e.getMessage());
         }

@@ -68,6 +68,7 @@ class NodeConfigTest {
         "cluster.lost_after = 10,such as 30s",
         "peer.address = 0.0.0.0:7401,able to dial it",
         "cluster.seeds = nowhere,HOST:PORT",
+        "http.domains = *.example.com,without a scheme",
         "name = a/b,letters",
         "name =,'''name'' must be set'"
     })
@@ -123,6 +124,30 @@ class NodeConfigTest {
         assertThat(read(secure + "tls.plaintext = clients").transport().tls()).isPresent();
         assertThatThrownBy(() -> read(secure + "tls.key =")).hasMessageContaining("'tls.key' must be set");
         assertThatThrownBy(() -> read(secure + "name = s1")).hasMessageContaining("not for the node s1");
+    }
+
+    @Test
+    void aCertificateOrARevocationListThatWouldNotBeUsedStopsStartUp() throws Exception {
+        new Authority(dir).issue("s0", List.of("10.0.0.1"), Instant.now().plusSeconds(3600));
+        String secure = LEAST + "tls.ca = ca.pem\ntls.certificate = nodes/s0.pem\ntls.key = nodes/s0.key\n";
+
+        assertThatThrownBy(() -> read(secure)).hasMessageContaining("the certificate would not be used");
+        assertThatThrownBy(() -> read(secure + "tls.plaintext = peers\ntls.revoked = revoked.pem"))
+                .hasMessageContaining("would shut nobody out");
+    }
+
+    @Test
+    void theNamesInANodesCertificateArePathStyleEvenUnderItsDomain() throws Exception {
+        List<String> hosts = List.of("10.0.0.1", "s0.example.com", "*.example.com");
+        new Authority(dir).issue("s0", hosts, Instant.now().plusSeconds(3600));
+        String secure = LEAST + "tls.ca = ca.pem\ntls.certificate = nodes/s0.pem\ntls.key = nodes/s0.key\n";
+
+        var addressing = read(secure + "tls.plaintext =\nhttp.domains = example.com")
+                .gateway()
+                .addressing();
+
+        assertThat(addressing.bucketIn("photos.example.com")).contains("photos");
+        assertThat(addressing.bucketIn("s0.example.com")).isEmpty();
     }
 
     @Test
