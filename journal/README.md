@@ -87,6 +87,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [31](31-carriers-can-all-be-held.md) | How can a node be alive and silent for ever? | Every thread that carries virtual threads was held at once |
 | [37](37-who-gets-the-optimising-compiler.md) | Is the JVM's optimising compiler worth it on a small node? | After two minutes |
 | [62](62-cold-code-wants-huge-pages-and-little-inlining.md) | Which of the JVM's options make the node's own code cheaper? | Huge pages, less inlining, and optimising sooner |
+| [64](64-what-is-accepted-is-honoured.md) | How is nothing that an S3 client asks for ignored? | Each operation lists what it acts on, and the rest is refused. So is a host name that we do not know |
 
 ## Testing and measuring
 
@@ -103,5 +104,6 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [49](49-the-peer.md) | How does Driftwood compare with sharp and nginx? | Ahead on thin links. On fast ones only by its decoder |
 | [01](01-one-launcher-and-plain-jars.md) | How does one command build and run everything? | A launcher that installs what is missing, and plain jars |
 | [38](38-one-queue-for-all-tests.md) | How does the suite stay under 15 minutes? | All modules' tests share one queue |
+| [65](65-one-format-version.md) | How can a format not change unnoticed? | One number for all of them, and a fingerprint of the compiled classes |
 
 There is no entry 34. It was merged into 32.

@@ -15,6 +15,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -152,10 +153,29 @@ final class FormatDefinitions {
         }
     }
 
+    /** Adds a method, and the initial values of those static fields of its class that it reads. */
     private void addCode(MethodModel method) {
-        lines.add(instructionsOf(method).stream()
-                .map(FormatDefinitions::textOf)
-                .collect(Collectors.joining(" ", "code ", "")));
+        List<Instruction> code = instructionsOf(method);
+        addCode(code);
+        List<Instruction> initializer = method.parent().orElseThrow().methods().stream()
+                .filter(other -> other.methodName().equalsString("<clinit>"))
+                .flatMap(other -> instructionsOf(other).stream())
+                .toList();
+        int start = 0;
+        for (int at = 0; at < initializer.size(); at++) {
+            if (initializer.get(at) instanceof FieldInstruction set && set.opcode() == Opcode.PUTSTATIC) {
+                if (code.stream()
+                        .anyMatch(step -> step instanceof FieldInstruction get
+                                && get.field().equals(set.field()))) {
+                    addCode(initializer.subList(start, at + 1));
+                }
+                start = at + 1;
+            }
+        }
+    }
+
+    private void addCode(List<Instruction> code) {
+        lines.add(code.stream().map(FormatDefinitions::textOf).collect(Collectors.joining(" ", "code ", "")));
     }
 
     private void addConstant(FieldModel field) {

@@ -18,6 +18,7 @@ public enum FormatVersion {
     V5("6496df2e2ef1", "Witnesses on standby"),
     V6("082f4e8ba51c", "Multipart uploads note their creator, and objects their upload"),
     V7("555d140fa43f", "The catalog holds buckets, keys, functions and modules"),
+    V8("913ac805e26b", "No format. The fingerprint now covers static fields"),
     ;
 
     private final String fingerprint;
