@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Calls to shards, which are taken to be linearizable. A call may be lost, lose its reply, or land much later. */
@@ -26,6 +27,7 @@ final class Network {
     private final Map<ShardId, Long> downUntil = new HashMap<>();
     private final Map<ShardId, HashRange> ranges = new LinkedHashMap<>();
     private final Map<KeyHash, ShardId> dealt = new HashMap<>();
+    private Predicate<ShardId> hasMajority = _ -> true;
     private double lossRate;
     private long calls;
 
@@ -81,7 +83,12 @@ final class Network {
     }
 
     boolean isUp(ShardId shard) {
-        return downUntil.getOrDefault(shard, 0L) <= time.now();
+        return downUntil.getOrDefault(shard, 0L) <= time.now() && hasMajority.test(shard);
+    }
+
+    /** Lets a simulation of the machines decide which shards are up. */
+    void serveOnlyWhile(Predicate<ShardId> condition) {
+        hasMajority = condition;
     }
 
     <T> T change(Recipient shard, Supplier<T> apply) throws NotApplied, OutcomeUnknown {

@@ -16,13 +16,21 @@ enum Sabotage {
     /** No circuit breaker ever opens, so work for a dead shard is accepted, and is tried again and again. */
     IGNORE_DEAD_SHARDS,
     /** Invocations are not suspended, so their time runs out while the shard that they write is down. */
-    NEVER_SUSPEND;
+    NEVER_SUSPEND,
+    /** A silent witness is replaced by whoever answers, so that witnesses gather in one rack. */
+    REPLACE_WITNESSES_WITH_ANY_NODE,
+    /** Any one witness clears a disk, though it may have missed the latest rounds. */
+    CLEAR_A_DISK_ON_ANY_ANSWER,
+    /** A witness that is left out of most rounds may still claim to have missed nothing. */
+    LET_STANDBYS_CLEAR_A_DISK;
 
     /** The workloads that must each expose it. */
     Set<Workload> workloads() {
         return switch (this) {
             case LEAVE_APPLIED_WRITES_BEHIND, RAISE_THE_MARK_OF_A_SPLIT_SERIES -> EnumSet.of(Workload.SPLITTING);
             case IGNORE_DEAD_SHARDS, NEVER_SUSPEND -> EnumSet.of(Workload.LONG_OUTAGE);
+            case REPLACE_WITNESSES_WITH_ANY_NODE, CLEAR_A_DISK_ON_ANY_ANSWER, LET_STANDBYS_CLEAR_A_DISK ->
+                EnumSet.of(Workload.FAILING_MACHINES);
             default -> EnumSet.of(Workload.ACCEPTED_FIRST, Workload.STARTED_EARLY, Workload.SPLITTING);
         };
     }

@@ -35,7 +35,11 @@ abstract class Simulation {
     }
 
     static Simulation of(long seed, Workload workload, Sabotage sabotage) {
-        return workload == Workload.LONG_OUTAGE ? new LongOutage(seed, sabotage) : new Storm(seed, workload, sabotage);
+        return switch (workload) {
+            case LONG_OUTAGE -> new LongOutage(seed, sabotage);
+            case FAILING_MACHINES -> new FailingMachines(seed, sabotage);
+            default -> new Storm(seed, workload, sabotage);
+        };
     }
 
     /** Throws if a promise is broken. Returns how each accepted invocation ended. */

@@ -29,12 +29,15 @@ class SimulationTest {
     @EnumSource
     void everyPromiseHoldsWhateverFails(Workload workload) {
         long seeds =
-                workload == Workload.SPLITTING || workload == Workload.LONG_OUTAGE ? Math.ceilDiv(SEEDS, 4) : SEEDS;
+                switch (workload) {
+                    case SPLITTING, LONG_OUTAGE, FAILING_MACHINES -> Math.ceilDiv(SEEDS, 4);
+                    default -> SEEDS;
+                };
         Map<String, Long> endings = new ConcurrentHashMap<>();
         runAll(FIRST, seeds, workload, Sabotage.NONE, entry -> endings.merge(classify(entry), 1L, Long::sum));
         System.out.println(workload + ": " + new TreeMap<>(endings));
 
-        if (seeds >= USUAL_SEEDS && workload != Workload.LONG_OUTAGE) {
+        if (seeds >= USUAL_SEEDS && workload != Workload.LONG_OUTAGE && workload != Workload.FAILING_MACHINES) {
             assertThat(endings)
                     .as("the storms reach every way of ending")
                     .containsKeys("succeeded", "recovered", "trap", "timed_out", "replay_diverged", "version_gone")

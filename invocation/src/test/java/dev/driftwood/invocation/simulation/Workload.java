@@ -9,5 +9,7 @@ enum Workload {
     /** The same, while shards split. */
     SPLITTING,
     /** A steady load, and shards that lose their majority for much longer than the promised 30 seconds. */
-    LONG_OUTAGE
+    LONG_OUTAGE,
+    /** Machines and racks fail, and the real witness logic decides which replicas may vote. */
+    FAILING_MACHINES
 }

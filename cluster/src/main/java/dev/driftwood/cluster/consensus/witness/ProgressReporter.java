@@ -211,7 +211,8 @@ final class ProgressReporter {
                 isForAll);
         unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LEASE.toNanos());
         unconfirmed.addLast(round);
-        advance(latest);
+        advance();
+        send(latest);
         scheduleRound();
     }
 
@@ -222,8 +223,8 @@ final class ProgressReporter {
         }
     }
 
-    /** Does whatever a new round or a new answer has made possible. */
-    private void advance(Announcement announcement) {
+    /** Extends the lease and changes the witnesses, as far as the answers so far allow. */
+    private void advance() {
         extendLease();
         // With no lease, a change would only add to the witnesses that must answer.
         if (isVouchedFor() || configuration.current().isEmpty()) {
@@ -233,7 +234,6 @@ final class ProgressReporter {
                 scheduleRound();
             });
         }
-        send(announcement);
     }
 
     private void extendLease() {
@@ -302,8 +302,9 @@ final class ProgressReporter {
         if (wasConfirmed) {
             link(witness).confirmed = Math.max(link(witness).confirmed, counter);
         }
-        if (latest != null) {
-            advance(latest);
+        advance();
+        if (latest != null && (!wasConfirmed || counter < latest.round().counter())) {
+            send(latest);
         }
     }
 

@@ -1,0 +1,306 @@
+package dev.driftwood.invocation.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.RecallRequest;
+import dev.driftwood.cluster.consensus.wire.Recollection;
+import dev.driftwood.cluster.consensus.wire.Testify;
+import dev.driftwood.cluster.consensus.wire.Witnessed;
+import dev.driftwood.cluster.consensus.witness.WitnessEnvironment;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.transport.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A storage node's machine: a disk, and a process that runs the real {@link WitnessProtocol} on it. One number stands for
+ * the logs of all its replicas, which is how many entries it has acknowledged.
+ */
+final class SimulatedMachine {
+    static final Duration USUAL_SYNC = Duration.ofMillis(10);
+
+    enum State {
+        RUNNING,
+        /** Its messages wait for it. */
+        PAUSED,
+        /** Its port is closed. */
+        KILLED,
+        /** Nothing answers at its address. */
+        POWERED_OFF
+    }
+
+    record Disk(Map<String, byte[]> files, int entries, ClusterMap map) {}
+
+    /** @param isReportDue whether nothing kept the witnesses from hearing of it promptly */
+    private record Promise(long at, boolean isReportDue) {}
+
+    Member member;
+    State state = State.KILLED;
+    Duration longestSync = USUAL_SYNC;
+
+    private final SimulatedCluster cluster;
+    private final Timeline time;
+    private final List<Promise> promises = new ArrayList<>();
+    private Map<String, byte[]> files = new HashMap<>();
+    private ClusterMap map;
+    private boolean isNew = true;
+    private boolean wasRestored;
+    private List<Promise> forgotten = List.of();
+    private @Nullable Process process;
+
+    SimulatedMachine(SimulatedCluster cluster, Timeline time, Member member, ClusterMap map) {
+        this.cluster = cluster;
+        this.time = time;
+        this.member = member;
+        this.map = map;
+    }
+
+    NodeId id() {
+        return member.id();
+    }
+
+    WitnessProtocol protocol() {
+        return Objects.requireNonNull(process).protocol;
+    }
+
+    boolean mayVote() {
+        return state == State.RUNNING && protocol().isCleared() && protocol().isVouchedFor();
+    }
+
+    /** Whether this process has voted under the newest map, so that only its witnesses could stop it now. */
+    boolean hasKeptRunning() {
+        return state == State.RUNNING && Objects.requireNonNull(process).hasVoted;
+    }
+
+    /** Its witnesses' replicas may move while it cannot choose others, which is the same as if it had been down. */
+    void missChangeOfMap() {
+        if (process != null) {
+            process.hasVoted = false;
+        }
+    }
+
+    void start() {
+        state = State.RUNNING;
+        process = new Process();
+        if (isNew) {
+            process.protocol.startWithNewDisk();
+        } else {
+            process.protocol.startAfterRestart(process.replicas());
+        }
+        isNew = false;
+    }
+
+    /** Writes that have not been synced are lost. */
+    void stop(State how) {
+        state = how;
+        process = null;
+    }
+
+    void resume() {
+        state = State.RUNNING;
+        List<Runnable> waiting = Objects.requireNonNull(process).heldByPause;
+        waiting.forEach(task -> time.after(Duration.ZERO, task));
+        waiting.clear();
+    }
+
+    void learn(ClusterMap newer) {
+        if (state == State.RUNNING && newer.epoch() > map.epoch()) {
+            map = newer;
+            protocol().reportSoon();
+        }
+    }
+
+    /** Acknowledges an entry if it may, and checks that a disk which has forgotten too much never gets that far. */
+    void tick(boolean hasEntry) {
+        if (!mayVote()) {
+            return;
+        }
+        Objects.requireNonNull(process).hasVoted |= map.epoch() == cluster.map().epoch();
+        if (!forgotten.isEmpty()) {
+            assertThat(Duration.ofNanos(
+                            forgotten.getLast().at() - forgotten.getFirst().at()))
+                    .as("old disks: %s votes, having forgotten what it promised for longer than a lease", id())
+                    .isLessThanOrEqualTo(WitnessProtocol.LEASE);
+            assertThat(forgotten)
+                    .as("old disks: %s votes, having forgotten a promise that it had the time to report", id())
+                    .noneMatch(Promise::isReportDue);
+            forgotten = List.of();
+        }
+        if (hasEntry) {
+            acknowledge();
+        }
+    }
+
+    Disk copyDisk() {
+        return new Disk(Map.copyOf(files), promises.size(), map);
+    }
+
+    void restore(Disk copy) {
+        List<Promise> lost = promises.subList(copy.entries(), promises.size());
+        forgotten = List.copyOf(lost);
+        lost.clear();
+        files = new HashMap<>(copy.files());
+        map = copy.map();
+        wasRestored = true;
+    }
+
+    /** Gives a message to the running process. It is never answered if there is none. */
+    void deliver(Consumer<WitnessProtocol> handler) {
+        Process receiver = process;
+        if (receiver != null) {
+            receiver.run(() -> handler.accept(receiver.protocol));
+        }
+    }
+
+    private void acknowledge() {
+        int index = promises.size();
+        var promise = new Promise(time.now(), false);
+        promises.add(promise);
+        protocol().reportSoon();
+        Objects.requireNonNull(process).schedule(SimulatedCluster.TIME_TO_REPORT, () -> {
+            if (cluster.couldReportSince(this, promise.at())) {
+                promises.set(index, new Promise(promise.at(), true));
+            }
+        });
+    }
+
+    private final class Process implements WitnessEnvironment {
+        final List<Runnable> heldByPause = new ArrayList<>();
+        private final Map<String, Long> syncedBy = new HashMap<>();
+        final WitnessProtocol protocol = new WitnessProtocol(this);
+        boolean hasVoted;
+
+        @Override
+        public NodeId self() {
+            return id();
+        }
+
+        @Override
+        public ClusterMap map() {
+            return cluster.asSeenByWitnesses(map);
+        }
+
+        @Override
+        public List<Progress> replicas() {
+            int last = promises.size() - 1;
+            return List.of(Progress.newBuilder()
+                    .setAcknowledged(last)
+                    .setCommitted(-1)
+                    .setLastIndex(last)
+                    .build());
+        }
+
+        @Override
+        public void retire(String evidence) {
+            assertThat(wasRestored)
+                    .as("old disks: the honest disk of %s is never accused, but %s", id(), evidence)
+                    .isTrue();
+            stop(State.KILLED);
+            files = new HashMap<>();
+            promises.clear();
+            forgotten = List.of();
+            wasRestored = false;
+            isNew = true;
+            member = new Member(new NodeId(member.name(), id().disk() + 1), member.role(), member.rack(), member.address());
+            start();
+        }
+
+        @Override
+        public long nanoTime() {
+            return time.now();
+        }
+
+        @Override
+        public void schedule(Duration delay, Runnable task) {
+            time.after(delay, () -> run(task));
+        }
+
+        @Override
+        public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
+            Testify sent = cluster.tamperWith(request);
+            call(to, timeout, (witness, reply) -> witness.service().testify(sent, timeout, reply), onReply);
+        }
+
+        @Override
+        public void recall(
+                Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
+            NodeId asker = id();
+            call(
+                    to,
+                    timeout,
+                    (witness, reply) -> reply.accept(
+                            Optional.of(cluster.tamperWith(witness.service().recall(asker, request)))),
+                    onReply);
+        }
+
+        @Override
+        public void probePort(Address at, Duration timeout, Runnable onClosed) {
+            SimulatedMachine target = cluster.machineAt(at);
+            cluster.transmit(SimulatedMachine.this, target, () -> {
+                if (target.state == State.KILLED) {
+                    cluster.transmit(target, SimulatedMachine.this, () -> run(onClosed));
+                }
+            });
+        }
+
+        @Override
+        public Optional<byte[]> read(String file) {
+            return Optional.ofNullable(files.get(file));
+        }
+
+        @Override
+        public void sync(String file, byte[] value, Runnable onSynced) {
+            long done = Math.max(time.now(), syncedBy.getOrDefault(file, 0L))
+                    + cluster.upTo(longestSync).toNanos();
+            syncedBy.put(file, done);
+            schedule(Duration.ofNanos(done - time.now()), () -> {
+                files.put(file, value);
+                onSynced.run();
+            });
+        }
+
+        private <R> void call(
+                Address to,
+                Duration timeout,
+                BiConsumer<WitnessProtocol, Consumer<Optional<R>>> handler,
+                Consumer<Optional<R>> onReply) {
+            var isOver = new boolean[1];
+            Consumer<Optional<R>> finish = reply -> run(() -> {
+                if (!isOver[0]) {
+                    isOver[0] = true;
+                    onReply.accept(reply);
+                }
+            });
+            SimulatedMachine callee = cluster.machineAt(to);
+            Consumer<Optional<R>> answer =
+                    reply -> cluster.transmit(callee, SimulatedMachine.this, () -> finish.accept(reply));
+            cluster.transmit(SimulatedMachine.this, callee, () -> {
+                if (callee.state == State.KILLED) {
+                    answer.accept(Optional.empty());
+                }
+                callee.deliver(witness -> handler.accept(witness, answer));
+            });
+            time.after(timeout, () -> finish.accept(Optional.empty()));
+        }
+
+        void run(Runnable task) {
+            if (process == this && state == State.PAUSED) {
+                heldByPause.add(() -> run(task));
+            } else if (process == this) {
+                task.run();
+            }
+        }
+    }
+}
