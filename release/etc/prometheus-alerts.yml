@@ -51,11 +51,11 @@ groups:
           summary: "{{ $labels.instance }} has no room for writes. Free some, or drain it."
 
       - alert: DriftwoodNodeNotVouchedFor
-        expr: driftwood_consensus_vouched == 0 and driftwood_consensus_replicas > 0
+        expr: driftwood_consensus_vouched == 0 and driftwood_map_epoch > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach its witnesses, so it does not vote. Its log names them."
+          summary: "{{ $labels.instance }} does not vote, because its witnesses do not vouch for its disk. driftwood status names them, and driftwood trust ends the wait."
 
       - alert: DriftwoodCatalogUnreachable
         expr: driftwood_catalog_unreachable == 1

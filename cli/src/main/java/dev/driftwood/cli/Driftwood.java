@@ -15,6 +15,7 @@ import dev.driftwood.cli.client.PutCommand;
 import dev.driftwood.cli.client.ReviveCommand;
 import dev.driftwood.cli.client.StatusCommand;
 import dev.driftwood.cli.client.UndeployCommand;
+import dev.driftwood.cli.client.TrustCommand;
 import dev.driftwood.cli.client.UrlCommand;
 import dev.driftwood.cli.cluster.CertsCommand;
 import dev.driftwood.cli.cluster.DownCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             StatusCommand.class,
             DrainCommand.class,
+            TrustCommand.class,
             ReviveCommand.class,
             PutCommand.class,
             GetCommand.class,

@@ -14,6 +14,8 @@ import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
+import dev.driftwood.gateway.api.Readiness;
+import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
 import dev.driftwood.gateway.api.OutputEndpoints;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
@@ -35,7 +37,6 @@ import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -62,7 +63,7 @@ public final class Gateway implements AutoCloseable {
             ObjectStore store,
             InvocationService functions,
             Turnstile turnstile,
-            BooleanSupplier isReady,
+            Supplier<Readiness> readiness,
             Supplier<String> scrapeMetrics) {}
 
     /** Returns once it is listening. */
@@ -80,8 +81,8 @@ public final class Gateway implements AutoCloseable {
                         new OutputEndpoints(invocations, authenticator, s3::download, settings.urlLifetime(), clock)
                                 .endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),
-                        new ClusterEndpoints(node.membership(), node.maps(), node.groups()).endpoints(),
-                        new NodeEndpoints(node.isReady(), node.scrapeMetrics(), node.functions()::usePlacement)
+                        new ClusterEndpoints(node.membership(), node.maps(), node.groups(), new WitnessAdmin(node.transport())).endpoints(),
+                        new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),
                         console.endpoints())

@@ -25,7 +25,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import dev.driftwood.gateway.api.Readiness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,9 +75,9 @@ final class Node implements AutoCloseable {
         membership.start();
         store.start();
 
-        BooleanSupplier isReady = () -> membership.isReady() && groups.isReady();
+        Supplier<Readiness> readiness = () -> readiness(maps.current().member(identity.id()).isPresent(), membership);
         var services = new Gateway.Services(
-                transport, maps, groups, membership, store, functions, turnstile, isReady, meters::scrape);
+                transport, maps, groups, membership, store, functions, turnstile, readiness, meters::scrape);
         gateway = own(new Gateway(config.gateway(), services, meters));
     }
 
@@ -99,6 +100,19 @@ final class Node implements AutoCloseable {
                 log.warn("{} did not close cleanly", part.getClass().getSimpleName(), e);
             }
         }
+    }
+
+    private Readiness readiness(boolean isMember, Membership membership) {
+        if (!isMember) {
+            return Readiness.JOINING;
+        }
+        if (groups.witnesses().waitingFor().isPresent()) {
+            return Readiness.WAITING_FOR_WITNESSES;
+        }
+        if (!membership.isReady()) {
+            return Readiness.STARTING;
+        }
+        return groups.isReady() ? Readiness.READY : Readiness.LEASE_EXPIRED;
     }
 
     private void watchCertificates(Tls tls, MeterRegistry meters) {

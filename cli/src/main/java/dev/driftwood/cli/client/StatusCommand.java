@@ -5,6 +5,8 @@ import dev.driftwood.cli.Output;
 import dev.driftwood.cli.Table;
 import dev.driftwood.cluster.membership.ClusterStatus;
 import dev.driftwood.lab.Json;
+import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -40,6 +42,24 @@ public final class StatusCommand implements Runnable {
         table.print();
         System.out.println();
         System.out.println(summary(status));
+        printWaits(status.nodes().stream()
+                .filter(node -> !node.waitingFor().isEmpty())
+                .toList());
+    }
+
+    private static void printWaits(List<ClusterStatus.Node> waiting) {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        System.out.println();
+        for (ClusterStatus.Node node : waiting) {
+            System.out.printf(
+                    "%s does not vote until its witnesses confirm its disk. Not answering: %s.%n",
+                    node.name(), String.join(", ", node.waitingFor()));
+        }
+        System.out.println("Start those witnesses. If they are gone, and no waiting node's disk was restored from a copy:");
+        System.out.println("  ./driftwood trust --not-restored "
+                + waiting.stream().map(ClusterStatus.Node::name).collect(Collectors.joining(",")));
     }
 
     private static String summary(ClusterStatus status) {

@@ -127,7 +127,10 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 "damaged.replicas",
                 "Replicas here that are damaged, and have yet to be replaced",
                 () -> replicas.all().stream().filter(LocalReplica::isDamaged).count());
-        gauge("vouched", "1 while witnesses vouch for this node's disk", () -> isReady() ? 1 : 0);
+        gauge(
+                "vouched",
+                "1 while witnesses vouch for this node's disk, and on a compute node",
+                () -> isReady() ? 1 : 0);
         gauge(
                 "disk.full",
                 "1 while the disk is too full for writes",

@@ -10,6 +10,7 @@ import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.ShardId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -18,16 +19,17 @@ import java.util.function.Predicate;
  *
  * @param settled every group is whole and answering, and nothing is moving or splitting, or about to: it is safe to stop a node
  * @param moving groups whose replicas are being moved
- * @param degraded groups with a voter that is suspect or lost
+ * @param degraded groups with a voter that is suspect, lost or waiting
  * @param mapGroup the names of the nodes that hold the map
  */
 public record ClusterStatus(
         long epoch, boolean settled, int shards, int moving, int degraded, List<String> mapGroup, List<Node> nodes) {
 
     /**
-     * @param state one of {@code up}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
+     * @param state one of {@code up}, {@code waiting}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
+     * @param waitingFor the witnesses without which it does not vote, if it is waiting
      */
     public record Node(
             String name,
@@ -37,16 +39,19 @@ public record ClusterStatus(
             String address,
             String state,
             int replicas,
-            int leaders) {}
+            int leaders,
+            List<String> waitingFor) {}
 
-    static ClusterStatus of(ClusterMap map, Set<NodeId> suspects) {
-        Predicate<NodeId> absent = node ->
-                suspects.contains(node) || map.member(node).map(Member::lost).orElse(true);
+    static ClusterStatus of(ClusterMap map, Set<NodeId> suspects, Map<NodeId, List<String>> waiting) {
+        Predicate<NodeId> absent = node -> suspects.contains(node)
+                || waiting.containsKey(node)
+                || map.member(node).map(Member::lost).orElse(true);
         int moving = count(map.groups(), group -> !group.isSettled());
         int degraded = count(map.groups(), group -> group.voters().stream().anyMatch(absent));
         boolean settled = map.isFounded()
                 && moving == 0
                 && degraded == 0
+                && waiting.isEmpty()
                 && Planner.plan(map, Set.of()).isEmpty()
                 && map.shards().stream().noneMatch(shard -> Growth.shouldSplit(map, shard.id(), _ -> false));
         return new ClusterStatus(
@@ -57,11 +62,15 @@ public record ClusterStatus(
                 degraded,
                 map.holders(GroupId.MAP).stream().map(NodeId::name).toList(),
                 map.members().stream()
-                        .map(member -> describe(map, member, suspects.contains(member.id())))
+                        .map(member -> describe(
+                                map,
+                                member,
+                                suspects.contains(member.id()),
+                                waiting.getOrDefault(member.id(), List.of())))
                         .toList());
     }
 
-    private static Node describe(ClusterMap map, Member member, boolean suspect) {
+    private static Node describe(ClusterMap map, Member member, boolean suspect, List<String> waitingFor) {
         NodeId id = member.id();
         List<Group> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
@@ -72,9 +81,10 @@ public record ClusterStatus(
                 member.role().name().toLowerCase(Locale.ROOT),
                 member.rack(),
                 member.address().toString(),
-                stateOf(map, member, suspect),
+                waitingFor.isEmpty() ? stateOf(map, member, suspect) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
-                count(shards, group -> group.preferredLeader().equals(id)));
+                count(shards, group -> group.preferredLeader().equals(id)),
+                waitingFor);
     }
 
     private static String stateOf(ClusterMap map, Member member, boolean suspect) {

@@ -5,6 +5,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
@@ -105,7 +106,7 @@ public final class Membership implements AutoCloseable {
                         .allMatch(group -> mapLog.groups().replica(group.id()).isPresent());
     }
 
-    /** As fresh as the map's group can make it within a second or two, and otherwise from this node's own knowledge. */
+    /** As fresh as the map's group can make it within a second or two, and otherwise from this node's own knowledge. It costs a message to each storage node. */
     public ClusterStatus status() {
         var suspects = new HashSet<NodeId>();
         try {
@@ -119,8 +120,14 @@ public final class Membership implements AutoCloseable {
             // An operator needs an answer most when the map's group has none.
         }
         ClusterMap map = maps.current();
+        List<NodeId> answering = map.members().stream()
+                .filter(member -> member.role() == Role.STORAGE && !member.lost())
+                .map(Member::id)
+                .filter(node -> !suspects.contains(node) && !transport.isUnresponsive(node))
+                .toList();
+        var waiting = new WitnessAdmin(transport).waitingAmong(answering, Deadline.after(STATUS_WAIT));
         map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
-        return ClusterStatus.of(map, suspects);
+        return ClusterStatus.of(map, suspects, waiting);
     }
 
     /** Has the node's replicas moved away, whether it is running or not. It is safe to ask again. */

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -167,7 +168,7 @@ final class SimulatedCluster {
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
-        return ClusterStatus.of(map, Set.of()).nodes().stream()
+        return ClusterStatus.of(map, Set.of(), Map.of()).nodes().stream()
                 .filter(node -> node.state().equals("up"))
                 .mapToInt(measure)
                 .summaryStatistics();

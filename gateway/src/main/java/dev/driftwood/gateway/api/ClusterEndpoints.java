@@ -17,14 +17,17 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.ObjectName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** For operators: the cluster's state, where an object lives, splitting its shard, and draining or giving up nodes. */
-public record ClusterEndpoints(Membership membership, MapCache maps, Groups groups) {
+/** For operators: the cluster's state, where an object lives, splitting its shard, and draining, trusting or giving up nodes. */
+public record ClusterEndpoints(Membership membership, MapCache maps, Groups groups, WitnessAdmin witnesses) {
     private static final Duration REVIVAL_WAIT = Duration.ofSeconds(25);
     private static final Duration ELECTION_WAIT = Duration.ofSeconds(4);
 
@@ -37,6 +40,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                         .openTo(Audience.MONITORS),
                 Endpoint.of("drain", "POST", "/v1/nodes/{name}/drain", call -> drain(call.variable())),
                 Endpoint.of("revive", "POST", "/v1/nodes/{names}/gone", call -> revive(call.variable())),
+                Endpoint.of("trust", "POST", "/v1/nodes/{names}/trust", call -> trust(call.variable())),
                 Endpoint.of("split", "POST", "/v1/objects/{name}/split", call -> split(call.variable())),
                 Endpoint.of("replicas", "GET", "/v1/objects/{name}/replicas", call -> replicas(call.variable()))
                         .openTo(Audience.READERS));
@@ -83,6 +87,30 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         } catch (NotApplied e) {
             throw ErrorCode.SERVICE_UNAVAILABLE.because("Not all is revived: " + e.getMessage() + ".");
         }
+    }
+
+    private Response trust(String names) throws RequestFailure {
+        var nodes = new ArrayList<NodeId>();
+        for (String name : names.split(",", -1)) {
+            nodes.add(maps.current()
+                    .memberNamed(name)
+                    .orElseThrow(() -> ErrorCode.NO_SUCH_NODE.because("The cluster has no node named " + name + "."))
+                    .id());
+        }
+        var trusted = new ArrayList<String>();
+        Deadline deadline = Api.deadline();
+        for (NodeId node : nodes) {
+            try {
+                if (witnesses.trustDiskOf(node, deadline)) {
+                    trusted.add(node.name());
+                }
+            } catch (CallFailed e) {
+                throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                        "%s does not answer, so those named after it were not asked. Trusted so far: %s."
+                                .formatted(node.name(), trusted));
+            }
+        }
+        return Json.response(200, Map.of("trusted", trusted));
     }
 
     private Response drain(String node) throws RequestFailure {

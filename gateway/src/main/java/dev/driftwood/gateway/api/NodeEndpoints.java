@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,12 +21,14 @@ import java.util.function.Supplier;
  * @param scrape the node's meters, in Prometheus's text format
  * @param usePlacement changes the rule while the node runs, so that rules can be compared on a cluster that stays warm
  */
-public record NodeEndpoints(BooleanSupplier isReady, Supplier<String> scrape, Consumer<Policy> usePlacement) {
+public record NodeEndpoints(Supplier<Readiness> readiness, Supplier<String> scrape, Consumer<Policy> usePlacement) {
     private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
     private static final int MAX_RULE_BYTES = 64;
     private static final List<String> RULES = Arrays.stream(Policy.values())
             .map(policy -> policy.name().toLowerCase(Locale.ROOT))
             .toList();
+
+    record NotReady(boolean ready, String reason, String message) {}
 
     public List<Endpoint> endpoints() {
         return List.of(
@@ -38,8 +39,10 @@ public record NodeEndpoints(BooleanSupplier isReady, Supplier<String> scrape, Co
     }
 
     private Response health() {
-        boolean ready = isReady.getAsBoolean();
-        return Json.response(ready ? 200 : 503, Map.of("ready", ready));
+        Readiness now = readiness.get();
+        return now == Readiness.READY
+                ? Json.response(200, Map.of("ready", true))
+                : Json.response(503, new NotReady(false, now.name().toLowerCase(Locale.ROOT), now.message));
     }
 
     private Response metrics() {

@@ -306,6 +306,26 @@ paths:
                   draining: {type: string}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/nodes/{names}/trust:
+    post:
+      operationId: trust
+      summary: Say that these nodes' disks were not restored from copies, so that they stop waiting for their witnesses
+      description: If one of them was, saved writes can be lost. It does nothing to a node that is not waiting.
+      parameters:
+        - {name: names, in: path, required: true, description: With commas between them, schema: {type: string}}
+      responses:
+        "200":
+          description: Those of the nodes that were waiting
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [trusted]
+                properties:
+                  trusted: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/nodes/{names}/gone:
     post:
       operationId: revive
@@ -461,7 +481,14 @@ components:
       description: Readiness
       content:
         application/json:
-          schema: {type: object, additionalProperties: false, required: [ready], properties: {ready: {type: boolean}}}
+          schema:
+            type: object
+            additionalProperties: false
+            required: [ready]
+            properties:
+              ready: {type: boolean}
+              reason: {enum: [joining, waiting_for_witnesses, starting, lease_expired], description: Only if it is not ready}
+              message: {type: string}
 
   schemas:
     Problem:
@@ -594,20 +621,21 @@ components:
         settled: {type: boolean, description: Every group is whole and nothing is moving}
         shards: {type: integer}
         moving: {type: integer, description: Groups whose replicas are being moved}
-        degraded: {type: integer, description: Groups with a voter that is suspect or lost}
+        degraded: {type: integer, description: Groups with a voter that is suspect or lost or waiting}
         map_group: {type: array, items: {type: string}}
         nodes:
           type: array
           items:
             type: object
             additionalProperties: false
-            required: [name, id, role, rack, address, state, replicas, leaders]
+            required: [name, id, role, rack, address, state, replicas, leaders, waiting_for]
             properties:
               name: {type: string}
               id: {type: string}
               role: {enum: [storage, compute]}
               rack: {type: string}
               address: {type: string}
-              state: {enum: [up, suspect, lost, draining, drained]}
+              state: {enum: [up, waiting, suspect, lost, draining, drained]}
               replicas: {type: integer}
               leaders: {type: integer}
+              waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}

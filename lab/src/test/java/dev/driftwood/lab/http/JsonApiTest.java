@@ -181,6 +181,11 @@ class JsonApiTest {
                 "revive",
                 404,
                 other.send("POST", "/v1/nodes/" + cluster.nodes().getFirst().name() + "/gone"));
+        assertThat(api.check("trust", 200, other.send("POST", "/v1/nodes/s0,s1/trust"))
+                        .json()
+                        .path("trusted"))
+                .isEmpty();
+        api.check("trust", 404, other.send("POST", "/v1/nodes/nobody/trust"));
         api.check("split", 202, other.send("POST", "/v1/objects/any/key/split"));
         api.check("use_placement", 200, other.send("PUT", "/v1/node/placement", BodyPublishers.ofString("adaptive")));
         api.check("use_placement", 400, other.send("PUT", "/v1/node/placement", BodyPublishers.ofString("walk")));

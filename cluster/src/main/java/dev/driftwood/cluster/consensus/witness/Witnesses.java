@@ -49,6 +49,7 @@ public final class Witnesses implements AutoCloseable {
         node.create(ProgressReporter.LEDGER_FILE);
         this.protocol = new WitnessProtocol(node);
         node.serve(protocol.service());
+        new WitnessAdmin(transport).serve(this);
         // Replicas may have moved away from the witnesses.
         maps.onChange(_ -> reportSoon());
     }
@@ -145,8 +146,9 @@ public final class Witnesses implements AutoCloseable {
         } else if (wait.isPresent() && nextWarning.hasPassed()) {
             log.warn(
                     "Replicas here wait until witnesses confirm this disk. Not answering: {}. If they are gone for"
-                            + " good, and this disk was not restored from a copy, create the file {}",
+                            + " good, and this disk was not restored from a copy, run `driftwood trust --not-restored {}`, or create the file {}",
                     wait.get().silent(),
+                    identity.id().name(),
                     overrideFile());
             nextWarning = Deadline.after(WARNING_INTERVAL);
         }

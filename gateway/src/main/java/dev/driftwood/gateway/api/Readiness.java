@@ -1,0 +1,19 @@
+package dev.driftwood.gateway.api;
+
+/** Whether a node is ready for requests, and if not, why. Anybody may ask, so the messages name no other node. */
+public enum Readiness {
+    READY(""),
+    JOINING("This node has not joined a cluster yet. Its log says what it is waiting for."),
+    WAITING_FOR_WITNESSES(
+            "This node's replicas are held back until its witnesses answer. `driftwood status` names them, and says what"
+                    + " to do if they are gone."),
+    STARTING("This node is opening its replicas."),
+    LEASE_EXPIRED("This node cannot report to its witnesses in time, so it does not vote. Look for a slow disk or a lack"
+            + " of CPU.");
+
+    final String message;
+
+    Readiness(String message) {
+        this.message = message;
+    }
+}
