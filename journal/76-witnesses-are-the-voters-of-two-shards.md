@@ -44,7 +44,8 @@ every node that had chosen that shard, and so would three of the map's five vote
 told, and do without any three. A sixth call would have added to the traffic, so the rounds that follow an acknowledgement now go to three.
 The other three are marked as on standby, and may not clear the disk alone, since they can have missed a round.
 
-Rounds also overlap now. A slow disk used to cost two of its own syncs and two of its witnesses' in each 4 s lease, and now costs two and one.
+Rounds also overlap now, so one that hangs does not hold up the next. We thought that this let a lease outlast syncs of a second each, and
+the simulator showed that it does not: at worst a 4 s lease must still cover two of a node's own syncs and two of a witness's.
 
 | Nine storage and three compute nodes, one run of each on a busy host | Before | After |
 |---|---|---|

@@ -128,7 +128,9 @@ final class FailingMachines extends Simulation implements MachineFaults.Observer
         if (isOver()) {
             cluster.switchOff();
         } else {
-            assertThat(time.now()).as("progress: all work ends, and calls cease").isLessThan(END_OF_TIME.toNanos());
+            assertThat(time.now())
+                    .as("progress: all work ends, and calls cease")
+                    .isLessThan(END_OF_TIME.toNanos());
             time.after(TICK, this::tick);
         }
     }

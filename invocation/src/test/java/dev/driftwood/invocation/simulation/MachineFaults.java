@@ -13,8 +13,8 @@ import java.util.Random;
 final class MachineFaults {
     static final Duration LONGEST_FAULT = Duration.ofSeconds(16);
 
-    /** The protocol allows for two of a node's own syncs and one of a witness's in each lease, with a second to spare. */
-    private static final Duration SLOWEST_SYNC = Duration.ofSeconds(1);
+    /** A lease must outlast two of a node's own syncs, two of a witness's, and the wait for a round to begin. */
+    private static final Duration SLOWEST_SYNC = Duration.ofMillis(750);
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
     private static final Duration OLDEST_COPY = Duration.ofSeconds(8);
@@ -68,12 +68,11 @@ final class MachineFaults {
             case 13 -> cluster.drain(any);
             default -> restoreFromACopy(any);
         }
-        Duration next =
-                switch (random.nextInt(4)) {
-                    case 0 -> cluster.upTo(LONGEST_GAP);
-                    case 1 -> length;
-                    default -> length.plus(cluster.upTo(LONGEST_GAP));
-                };
+        Duration next = switch (random.nextInt(4)) {
+            case 0 -> cluster.upTo(LONGEST_GAP);
+            case 1 -> length;
+            default -> length.plus(cluster.upTo(LONGEST_GAP));
+        };
         time.after(next, this::strike);
     }
 
@@ -104,7 +103,8 @@ final class MachineFaults {
     }
 
     private void cutPower(Duration length) {
-        cluster.machines.forEach(machine -> takeAway(List.of(machine), Way.POWER_OFF, cluster.upTo(length.plusNanos(1))));
+        cluster.machines.forEach(
+                machine -> takeAway(List.of(machine), Way.POWER_OFF, cluster.upTo(length.plusNanos(1))));
     }
 
     private void slowDisks(Duration length) {

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -44,15 +43,15 @@ final class SimulatedCluster {
     final List<SimulatedMachine> machines = new ArrayList<>();
 
     /** For each machine that is cut off, those that it can still talk to. */
-    final Map<SimulatedMachine, List<SimulatedMachine>> cuts = new IdentityHashMap<>();
+    final Map<SimulatedMachine, List<SimulatedMachine>> cuts = new HashMap<>();
 
     private final Timeline time;
     private final Random random;
     private final Sabotage sabotage;
     private final int racks;
     private final Map<NodeId, SimulatedMachine> byId = new HashMap<>();
-    private final Map<ClusterMap, ClusterMap> mapsWithoutRacks = new IdentityHashMap<>();
-    private final Map<SimulatedMachine, Long> excusedAt = new IdentityHashMap<>();
+    private final Map<ClusterMap, ClusterMap> mapsWithoutRacks = new HashMap<>();
+    private final Map<SimulatedMachine, Long> excusedAt = new HashMap<>();
     private ClusterMap map;
     private long plannedEpoch = 1;
     private boolean hasHadFault;

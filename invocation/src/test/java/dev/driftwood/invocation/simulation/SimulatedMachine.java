@@ -58,7 +58,7 @@ final class SimulatedMachine {
     private boolean isNew = true;
     private boolean wasRestored;
     private List<Promise> forgotten = List.of();
-    private @Nullable Process process;
+    private @Nullable NodeProcess process;
 
     SimulatedMachine(SimulatedCluster cluster, Timeline time, Member member, ClusterMap map) {
         this.cluster = cluster;
@@ -93,7 +93,7 @@ final class SimulatedMachine {
 
     void start() {
         state = State.RUNNING;
-        process = new Process();
+        process = new NodeProcess();
         if (isNew) {
             process.protocol.startWithNewDisk();
         } else {
@@ -158,7 +158,7 @@ final class SimulatedMachine {
 
     /** Gives a message to the running process. It is never answered if there is none. */
     void deliver(Consumer<WitnessProtocol> handler) {
-        Process receiver = process;
+        NodeProcess receiver = process;
         if (receiver != null) {
             receiver.run(() -> handler.accept(receiver.protocol));
         }
@@ -176,7 +176,7 @@ final class SimulatedMachine {
         });
     }
 
-    private final class Process implements WitnessEnvironment {
+    private final class NodeProcess implements WitnessEnvironment {
         final List<Runnable> heldByPause = new ArrayList<>();
         private final Map<String, Long> syncedBy = new HashMap<>();
         final WitnessProtocol protocol = new WitnessProtocol(this);
@@ -213,7 +213,8 @@ final class SimulatedMachine {
             forgotten = List.of();
             wasRestored = false;
             isNew = true;
-            member = new Member(new NodeId(member.name(), id().disk() + 1), member.role(), member.rack(), member.address());
+            member = new Member(
+                    new NodeId(member.name(), id().disk() + 1), member.role(), member.rack(), member.address());
             start();
         }
 

@@ -28,11 +28,10 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void everyPromiseHoldsWhateverFails(Workload workload) {
-        long seeds =
-                switch (workload) {
-                    case SPLITTING, LONG_OUTAGE, FAILING_MACHINES -> Math.ceilDiv(SEEDS, 4);
-                    default -> SEEDS;
-                };
+        long seeds = switch (workload) {
+            case SPLITTING, LONG_OUTAGE, FAILING_MACHINES -> Math.ceilDiv(SEEDS, 4);
+            default -> SEEDS;
+        };
         Map<String, Long> endings = new ConcurrentHashMap<>();
         runAll(FIRST, seeds, workload, Sabotage.NONE, entry -> endings.merge(classify(entry), 1L, Long::sum));
         System.out.println(workload + ": " + new TreeMap<>(endings));
