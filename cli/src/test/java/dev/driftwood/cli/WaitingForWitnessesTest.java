@@ -37,7 +37,9 @@ class WaitingForWitnessesTest {
             back.forEach(LabNode::start);
 
             for (LabNode node : back.subList(0, 2)) {
-                await().atMost(PATIENCE).ignoreExceptions().until(() -> reasonOf(node), "waiting_for_witnesses"::equals);
+                await().atMost(PATIENCE)
+                        .ignoreExceptions()
+                        .until(() -> reasonOf(node), "waiting_for_witnesses"::equals);
             }
             cluster.node("c0").awaitReady();
             await().atMost(PATIENCE)
@@ -99,13 +101,13 @@ class WaitingForWitnessesTest {
                         "value",
                         1))
                 .toList();
-        var query = Map.of("expr", "ALERTS{alertname=\"%s\"}".formatted(ALERT), "eval_time", "4m", "exp_samples", firing);
+        var query =
+                Map.of("expr", "ALERTS{alertname=\"%s\"}".formatted(ALERT), "eval_time", "4m", "exp_samples", firing);
         var test = Map.of("interval", "1m", "input_series", series, "promql_expr_test", List.of(query));
         Path file = folder.resolve("alert-test.json");
         Json.write(
                 file,
-                Map.of(
-                        "rule_files", List.of(inCheckout("release/etc/prometheus-alerts.yml")), "tests", List.of(test)));
+                Map.of("rule_files", List.of(inCheckout("release/etc/prometheus-alerts.yml")), "tests", List.of(test)));
         Tool.of(inCheckout("build/tools/promtool"), "test", "rules", file.toString())
                 .run();
     }

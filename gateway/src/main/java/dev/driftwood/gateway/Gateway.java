@@ -4,6 +4,7 @@ import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.admission.Turnstile;
 import dev.driftwood.cluster.consensus.Groups;
+import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.membership.Membership;
 import dev.driftwood.cluster.tls.Tls;
@@ -14,9 +15,8 @@ import dev.driftwood.gateway.api.FunctionEndpoints;
 import dev.driftwood.gateway.api.InvocationEndpoints;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.api.NodeEndpoints;
-import dev.driftwood.gateway.api.Readiness;
-import dev.driftwood.cluster.consensus.witness.WitnessAdmin;
 import dev.driftwood.gateway.api.OutputEndpoints;
+import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Credentials;
 import dev.driftwood.gateway.auth.UrlLifetime;
@@ -81,7 +81,12 @@ public final class Gateway implements AutoCloseable {
                         new OutputEndpoints(invocations, authenticator, s3::download, settings.urlLifetime(), clock)
                                 .endpoints(),
                         new FunctionEndpoints(node.functions().functions()).endpoints(),
-                        new ClusterEndpoints(node.membership(), node.maps(), node.groups(), new WitnessAdmin(node.transport())).endpoints(),
+                        new ClusterEndpoints(
+                                        node.membership(),
+                                        node.maps(),
+                                        node.groups(),
+                                        new WitnessAdmin(node.transport()))
+                                .endpoints(),
                         new NodeEndpoints(node.readiness(), node.scrapeMetrics(), node.functions()::usePlacement)
                                 .endpoints(),
                         new KeyEndpoints(keys, settings.credentials()).endpoints(),

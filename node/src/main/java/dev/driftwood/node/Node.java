@@ -12,6 +12,7 @@ import dev.driftwood.cluster.tls.Revocations;
 import dev.driftwood.cluster.tls.Tls;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.gateway.Gateway;
+import dev.driftwood.gateway.api.Readiness;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.node.config.NodeConfig;
 import dev.driftwood.node.config.Share;
@@ -26,7 +27,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import dev.driftwood.gateway.api.Readiness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,8 @@ final class Node implements AutoCloseable {
         membership.start();
         store.start();
 
-        Supplier<Readiness> readiness = () -> readiness(maps.current().member(identity.id()).isPresent(), membership);
+        Supplier<Readiness> readiness =
+                () -> readiness(maps.current().member(identity.id()).isPresent(), membership);
         var services = new Gateway.Services(
                 transport, maps, groups, membership, store, functions, turnstile, readiness, meters::scrape);
         gateway = own(new Gateway(config.gateway(), services, meters));

@@ -57,7 +57,8 @@ public final class StatusCommand implements Runnable {
                     "%s does not vote until its witnesses confirm its disk. Not answering: %s.%n",
                     node.name(), String.join(", ", node.waitingFor()));
         }
-        System.out.println("Start those witnesses. If they are gone, and no waiting node's disk was restored from a copy:");
+        System.out.println(
+                "Start those witnesses. If they are gone, and no waiting node's disk was restored from a copy:");
         System.out.println("  ./driftwood trust --not-restored "
                 + waiting.stream().map(ClusterStatus.Node::name).collect(Collectors.joining(",")));
     }

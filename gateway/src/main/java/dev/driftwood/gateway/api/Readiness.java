@@ -8,8 +8,9 @@ public enum Readiness {
             "This node's replicas are held back until its witnesses answer. `driftwood status` names them, and says what"
                     + " to do if they are gone."),
     STARTING("This node is opening its replicas."),
-    LEASE_EXPIRED("This node cannot report to its witnesses in time, so it does not vote. Look for a slow disk or a lack"
-            + " of CPU.");
+    LEASE_EXPIRED(
+            "This node cannot report to its witnesses in time, so it does not vote. Look for a slow disk or a lack"
+                    + " of CPU.");
 
     final String message;
 
