@@ -19,6 +19,7 @@ public enum FormatVersion {
     V6("082f4e8ba51c", "Multipart uploads note their creator, and objects their upload"),
     V7("555d140fa43f", "The catalog holds buckets, keys, functions and modules"),
     V8("913ac805e26b", "No format. The fingerprint now covers static fields"),
+    V9("7e01c05aad66", "Asking a node what it waits for, and trusting its disk"),
     ;
 
     private final String fingerprint;
