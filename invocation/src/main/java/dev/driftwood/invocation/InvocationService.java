@@ -30,6 +30,7 @@ import dev.driftwood.invocation.host.Quotes;
 import dev.driftwood.invocation.host.Reports;
 import dev.driftwood.invocation.host.Shipping;
 import dev.driftwood.invocation.host.WorkerPool;
+import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.Lodgings;
 import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.invocation.placement.ChosenPolicy;
@@ -119,7 +120,13 @@ public final class InvocationService implements AutoCloseable {
         placement = new ChosenPolicy(settings.placement(), quotes, demand);
         var handler = new EffectHandler(placement, shipping, workers, store, new Steps(homes, claims, closing), reuse);
 
-        functions = new FunctionService(settings, cluster, homes, habits::retainOnly, metrics);
+        functions = new FunctionService(
+                settings,
+                cluster,
+                homes,
+                new CompilerMemory(settings.compilerBytes(), memory),
+                habits::retainOnly,
+                metrics);
         reports = new Reports(transport, cluster.maps(), claims);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),

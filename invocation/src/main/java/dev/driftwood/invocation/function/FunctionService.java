@@ -9,6 +9,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Snapshot;
@@ -51,14 +52,16 @@ public final class FunctionService implements AutoCloseable {
             InvocationService.Settings settings,
             InvocationService.Cluster cluster,
             Homes homes,
+            CompilerMemory compilerMemory,
             Consumer<Set<String>> keepProfilesOf,
             MeterRegistry metrics) {
         this.catalog = cluster.store().catalog();
         this.keepProfilesOf = keepProfilesOf;
         var codeStore = new CodeStore(cluster.store(), cluster.maps(), cluster.liveness());
         var nativeBuilds = new NativeBuilds(cluster.transport(), cluster.maps(), cluster.liveness(), catalog);
-        compiler = new NativeCompiler(cluster.transport(), catalog, codeStore, settings.engine(), settings.cores());
-        functions = new Functions(catalog, codeStore, nativeBuilds, preparers);
+        compiler = new NativeCompiler(
+                cluster.transport(), catalog, codeStore, settings.engine(), settings.cores(), compilerMemory);
+        functions = new Functions(catalog, codeStore, nativeBuilds, preparers, compilerMemory);
         modules = new Modules(catalog, codeStore, compiler, nativeBuilds, loaders);
         collector = new CodeCollector(
                 catalog, codeStore, () -> homes.modulesInUse(cluster.maps().current()), System::nanoTime);
@@ -71,6 +74,10 @@ public final class FunctionService implements AutoCloseable {
                         "driftwood.modules.stored",
                         () -> catalog.lastKnown().list(MODULES).size())
                 .description("Modules that the cluster keeps, including those that are waiting to be collected")
+                .register(metrics);
+        Gauge.builder("driftwood.compiler.memory", compilerMemory::usedBytes)
+                .description("What the processes that prepare and compile modules have reserved")
+                .baseUnit("bytes")
                 .register(metrics);
         following.start();
         collecting.start();

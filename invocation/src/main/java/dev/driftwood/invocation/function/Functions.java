@@ -7,6 +7,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Hashing;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.Allowance;
@@ -19,6 +20,7 @@ import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Snapshot;
 import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.StoreException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -48,13 +50,16 @@ public final class Functions {
     private final CodeStore codeStore;
     private final NativeBuilds nativeBuilds;
     private final CodeThreads preparers;
+    private final JobMemory memory;
     private final FunctionRuntime runtime = new FunctionRuntime();
 
-    Functions(Catalog catalog, CodeStore codeStore, NativeBuilds nativeBuilds, CodeThreads preparers) {
+    Functions(
+            Catalog catalog, CodeStore codeStore, NativeBuilds nativeBuilds, CodeThreads preparers, JobMemory memory) {
         this.catalog = catalog;
         this.codeStore = codeStore;
         this.nativeBuilds = nativeBuilds;
         this.preparers = preparers;
+        this.memory = memory;
     }
 
     /** Numbers a new version, and checks, prepares and saves its module. The name keeps its meaning for now. */
@@ -166,7 +171,14 @@ public final class Functions {
     }
 
     private byte[] prepare(byte[] wasm) throws InvalidModuleException {
-        byte[] prepared = runtime.prepare(wasm);
+        byte[] prepared;
+        try {
+            prepared = runtime.prepare(wasm, memory);
+        } catch (UncheckedIOException e) {
+            throw e.getCause() instanceof JobMemory.Unavailable busy
+                    ? new StoreException.Unavailable(String.valueOf(busy.getMessage()), busy)
+                    : e;
+        }
         // A module that does not load is refused now, and not when it is first called.
         runtime.load(prepared).unload();
         return prepared;

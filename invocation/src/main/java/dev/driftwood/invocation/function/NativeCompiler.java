@@ -11,6 +11,7 @@ import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.engine.aot.NativeEngine;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.invocation.wire.CompileRequest;
@@ -58,10 +59,16 @@ final class NativeCompiler implements AutoCloseable {
             .executor(Runnable::run)
             .build();
 
-    NativeCompiler(Transport transport, Catalog catalog, CodeStore codeStore, EngineChoice choice, int cores) {
+    NativeCompiler(
+            Transport transport,
+            Catalog catalog,
+            CodeStore codeStore,
+            EngineChoice choice,
+            int cores,
+            JobMemory memory) {
         this.catalog = catalog;
         this.codeStore = codeStore;
-        var engine = new NativeEngine(Math.ceilDiv(cores, 2));
+        var engine = new NativeEngine(Math.ceilDiv(cores, 2), memory);
         this.engineName = choice == EngineChoice.NATIVE ? Optional.of(engine.name()) : Optional.empty();
         this.runtime = new FunctionRuntime(engine, WrittenPages.best());
         this.hindrance = engineName.isEmpty()
