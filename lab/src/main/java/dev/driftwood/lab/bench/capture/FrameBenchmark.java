@@ -1,0 +1,108 @@
+package dev.driftwood.lab.bench.capture;
+
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.lab.Checkout;
+import dev.driftwood.lab.Json;
+import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.bench.peer.Likeness;
+import dev.driftwood.lab.host.Folders;
+import dev.driftwood.lab.host.Tool;
+import dev.driftwood.lab.media.Job;
+import dev.driftwood.lab.media.NativeRun;
+import dev.driftwood.lab.media.Request;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The CPU time of {@code preview} over that of ffmpeg on one thread, for the same frame of the same clip. ffmpeg's time
+ * is what it reports itself, which leaves out loading its libraries and opening the clip.
+ */
+public final class FrameBenchmark {
+    private static final int SIDE = 640;
+    private static final Duration WARM_UP = Duration.ofSeconds(1);
+    private static final Pattern FFMPEG_TIMES = Pattern.compile("bench: utime=([\\d.]+)s stime=([\\d.]+)s");
+    private static final String FFMPEG = "ffmpeg -nostdin -nostats -y -benchmark -threads 1 -filter_threads 1";
+
+    private final LoadedFunction preview;
+    private final Path folder;
+
+    public FrameBenchmark(Engine engine, Path folder) {
+        this.folder = folder;
+        Path module = Objects.requireNonNull(Checkout.shippedFunctions().get("preview"));
+        try {
+            preview = new FunctionRuntime(engine, WrittenPages.best())
+                    .load(Checkout.preparedCache().prepare(Folders.readBytes(module)));
+        } catch (InvalidModuleException | IOException e) {
+            throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Each of our outputs must be the native build's, and must look like ffmpeg's. */
+    public Ratio previewOverFfmpeg(Path clip, long atMs, int rounds) {
+        var job = new Job("preview", "bench/clip", "jpg", Map.of("max_side", SIDE, "at_ms", atMs));
+        byte[] bytes = Folders.readBytes(clip);
+        Folders.write(Folders.create(folder.resolve("bench")).resolve("clip"), bytes);
+        byte[] expected = NativeRun.of(job, folder).output();
+        var objects = new LocalObjects();
+        objects.put(job.source(), bytes);
+        Request request = job.to("bench/preview", 0);
+        LocalRunner runner = LocalRunner.inPlace(preview, objects);
+
+        long frameMs = Json.parse(printed(runner.run(Json.compact(request.arguments()))))
+                .path("at_ms")
+                .asLong();
+        return Ratio.alternating(
+                "ms",
+                WARM_UP,
+                rounds,
+                () -> {
+                    LocalRunner.Result run = runner.run(Json.compact(request.arguments()));
+                    printed(run);
+                    if (!Arrays.equals(objects.get(request.output()).orElse(null), expected)) {
+                        throw new LabException("wrong answer: the preview of " + clip + " is not the native build's");
+                    }
+                    return run.usage().cpu().toNanos() / 1e6;
+                },
+                () -> ffmpegMillis(clip, frameMs, expected));
+    }
+
+    private static String printed(LocalRunner.Result run) {
+        if (run.outcome() instanceof Outcome.Succeeded succeeded) {
+            return succeeded.stdout();
+        }
+        throw new LabException("the preview failed: " + run.outcome());
+    }
+
+    /** ffmpeg gives the first frame from a time on, so it is asked for a moment before ours appears. */
+    private double ffmpegMillis(Path clip, long frameMs, byte[] ours) {
+        Path output = folder.resolve("ffmpeg.jpg");
+        String scale = "scale=%1$d:%1$d:force_original_aspect_ratio=decrease:out_color_matrix=bt601".formatted(SIDE);
+        var command = new ArrayList<>(List.of(FFMPEG.split(" ")));
+        command.addAll(List.of("-ss", Math.max(0, frameMs - 2) + "ms", "-i", clip.toString()));
+        command.addAll(List.of("-an", "-frames:v", "1", "-vf", scale, "-threads", "1", "-q:v", "3", output.toString()));
+        String report = new Tool(command).run();
+        if (Likeness.between(ours, Folders.readBytes(output)) < Likeness.SAME_PICTURE_DB) {
+            throw new LabException("wrong answer: the preview of " + clip + " does not look like ffmpeg's");
+        }
+        Matcher times = FFMPEG_TIMES.matcher(report);
+        if (!times.find()) {
+            throw new LabException("ffmpeg did not report its CPU time: " + report);
+        }
+        return 1000 * (Double.parseDouble(times.group(1)) + Double.parseDouble(times.group(2)));
+    }
+}
