@@ -12,10 +12,11 @@ FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))
 # The codecs of each function, in the order of linking.
 READING_PICTURES := tiff jpeg spng z webp gif lcms2 ffmpeg dav1d
 CODECS_contact_sheet := $(READING_PICTURES)
-CODECS_preview := jpeg ffmpeg dav1d
+CODECS_preview := jpeg spng z webp ffmpeg dav1d
+CODECS_probe := tiff jpeg spng z webp gif lcms2 ffmpeg
 CODECS_sample := z
 CODECS_thumbnail := $(READING_PICTURES) avif aom
-CODECS_transcode := FLAC opusenc opus mp3lame
+CODECS_transcode := ffmpeg opusenc opus mp3lame
 
 # Codecs whose headers another codec needs, further files of a recipe, and libraries that are not named after their codec.
 NEEDS_avif := aom
@@ -27,7 +28,8 @@ EXTRAS_aom := codecs/no_setjmp/setjmp.h
 EXTRAS_avif := codecs/no_clock.h
 EXTRAS_lcms2 := codecs/no_clock.h
 EXTRAS_tiff := codecs/no_setjmp/setjmp.h
-EXTRAS_dav1d := codecs/single_thread/pthread.h
+EXTRAS_dav1d := codecs/single_thread/pthread.h $(wildcard codecs/vector/av1_* codecs/vector/loops.h)
+EXTRAS_ffmpeg := $(wildcard codecs/vector/*)
 EXTRAS_opusenc := codecs/inner_product.h
 LIBRARIES_ffmpeg := avformat avcodec swresample avutil
 LIBRARIES_webp := webpmux webpdemux webp
@@ -36,7 +38,7 @@ libraries = $(foreach codec,$(CODECS_$1),$(addprefix -l,$(or $(LIBRARIES_$(codec
 # The codecs whose headers each folder of media/ includes.
 INCLUDES_clip := ffmpeg
 INCLUDES_picture := $(READING_PICTURES) avif
-INCLUDES_sound := FLAC opusenc opus mp3lame
+INCLUDES_sound := ffmpeg opusenc opus mp3lame
 
 .PHONY: all sdk native
 all: sdk $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
@@ -69,7 +71,7 @@ MEDIA := $(patsubst %.c,%.o,$(wildcard media/*/*.c))
 CFLAGS := -std=gnu2x -O2 -ffp-contract=off -Wall -Wextra -Werror -Imedia
 CFLAGS += $(WITHOUT:%=-DWITHOUT_%)
 OPTIONS := $(BUILD)/objects/without-$(subst $() ,-,$(sort $(WITHOUT)))
-RULES := Makefile $(OPTIONS) $(wildcard sdk/* media/*/*.h codecs/*)
+RULES := Makefile $(OPTIONS) $(wildcard sdk/* media/*/*.h codecs/* codecs/*/*)
 WASM := $(BUILD)/objects/wasm
 NATIVE := $(BUILD)/objects/native
 

@@ -4,7 +4,8 @@ PACKAGE := dav1d
 TEMPLATES := $(wildcard src/*_tmpl.c)
 SOURCES := $(filter-out $(TEMPLATES),$(wildcard src/*.c)) $(TEMPLATES:.c=.8.c) $(TEMPLATES:.c=.16.c)
 HEADERS := include/dav1d
-FLAGS := -I. -Iinclude -Iinclude/dav1d -I$(dir $(firstword $(MAKEFILE_LIST)))single_thread -D_GNU_SOURCE -fno-math-errno
+RECIPES := $(dir $(firstword $(MAKEFILE_LIST)))
+FLAGS := -I. -Iinclude -Iinclude/dav1d -I$(RECIPES)single_thread -I$(RECIPES)vector -D_GNU_SOURCE -fno-math-errno
 include plain.mk
 
 $(SOURCES:.c=.o): config.h
@@ -15,8 +16,12 @@ $(SOURCES:.c=.o): config.h
 	printf '#define BITDEPTH 16\n#include "$<"\n' >$@
 
 # This stands in for what Meson would generate. There is no log, as in ffmpeg.mk.
+# The edit has the slowest filter use our loop: see vector/loops.h.
 API := $(subst ., ,$(shell sed -n "s/^dav1d_soname_version *= '\(.*\)'/\1/p" meson.build))
 config.h:
+	sed -i -e '/^static inline int constrain(/i #include "av1_directional_filter.h"' \
+	  -e '/^    padding(tmp, /a return filter_along_direction(dst, dst_stride, tmp, pri_strength, sec_strength, dir, damping, w, h HIGHBD_TAIL_SUFFIX);' \
+	  src/cdef_tmpl.c
 	echo '#define DAV1D_VERSION ""' >vcs_version.h
 	[ ! -f include/dav1d/version.h.in ] || sed -e 's/@.*MAJOR@/$(word 1,$(API))/' -e 's/@.*MINOR@/$(word 2,$(API))/' \
 	  -e 's/@.*PATCH@/$(word 3,$(API))/' include/dav1d/version.h.in >include/dav1d/version.h

@@ -1,24 +1,18 @@
 PACKAGE := ffmpeg
 include toolchain.mk
 
+# Only these parts are built, and all of them are under the LGPL.
 DEMUXERS := mov matroska ogg mp3 aac flac wav
 PARSERS := mpegaudio flac vorbis opus $(filter-out $(WITHOUT),aac)
 DECODERS := $(filter-out $(WITHOUT),h264 hevc vp8 vp9 libdav1d aac mp3float vorbis opus flac alac) \
   $(addprefix pcm_,u8 s16le s16be s24le s24be s32le s32be f32le f32be f64le alaw mulaw)
 
-# Only the parts named above, all of which are under the LGPL. A small build inlines less, which
-# keeps the module small and each of its functions within the 64 KiB of a JVM method.
-#
-# The edits remove two calls that WASI lacks, from code that is never used, and the log. Writing a
-# message is a call that may pause, so the log would have Asyncify slow down the whole decoder.
-# One more has the arithmetic decoder inlined whole, which keeps its state in registers.
-# The last empties the list of decoders, so that a module links only those that it names: see media/io/ffmpeg.h.
-$(OUT)/lib/libavcodec.a:
-	sed -i 's/tempnam([^)]*)/NULL/' libavutil/file_open.c
-	sed -i 's/return get_generic_seed();/return 0;/; s/= clock()/= 0/' libavutil/random_seed.c
-	sed -i 's/^void av_log\(_once\)\?(/void (av_log\1)(/' libavutil/log.[ch]
-	sed -i -E 's/^static (void refill|int av_unused get_cabac(_bypass)?\()/static av_always_inline \1/' libavcodec/cabac_functions.h
-	printf '#define %s(...) ((void)0)\n' av_log av_log_once >>libavutil/log.h
+# Later versions of FFmpeg keep HEVC in a folder of its own.
+hevc = $(wildcard libavcodec/hevc$1.c libavcodec/hevc_$1.c libavcodec/hevc/$1.c libavcodec/hevc/hevc$1.c)
+
+# A small build inlines less, which keeps modules small and quick to compile. The list of decoders is emptied, so that
+# a module links only those that it names: see media/io/ffmpeg.h.
+$(OUT)/lib/libavcodec.a: | fit_wasi report_damage drop_rare_depths go_faster
 	./configure --prefix=/ --enable-cross-compile --target-os=none --arch=generic \
 	  --cc='$(WASM_CC)' --host-cc=clang-19 --ar=$(WASM_AR) --nm=llvm-nm-19 --ranlib=true \
 	  --extra-cflags='$(WASM_FLAGS) -w' --optflags=-O2 \
@@ -28,3 +22,44 @@ $(OUT)/lib/libavcodec.a:
 	  $(DEMUXERS:%=--enable-demuxer=%) $(PARSERS:%=--enable-parser=%) $(DECODERS:%=--enable-decoder=%)
 	sed -i '/&ff_/d' libavcodec/codec_list.c
 	$(MAKE) DESTDIR=$(OUT) install-libs install-headers
+
+# Removes two calls that WASI lacks, from code that is never used, and the log. Writing a message is a call that may
+# pause, so the log would have Asyncify slow down the whole decoder.
+fit_wasi:
+	sed -i 's/tempnam([^)]*)/NULL/' libavutil/file_open.c
+	sed -i 's/return get_generic_seed();/return 0;/; s/= clock()/= 0/' libavutil/random_seed.c
+	sed -i 's/^void av_log\(_once\)\?(/void (av_log\1)(/' libavutil/log.[ch]
+	printf '#define %s(...) ((void)0)\n' av_log av_log_once >>libavutil/log.h
+
+# Two demuxers would skip what is damaged, and only write about it in the log. The HEVC decoder would accept a slice
+# that does not end with its frame, and a frame that its slices do not fill, which is all that shows of most damage.
+report_damage:
+	sed -i 's/ret = matroska_resync(matroska, matroska->resync_pos);/return AVERROR_INVALIDDATA;/' libavformat/matroskadec.c
+	sed -i '/CRC mismatch/,/return 0/s/return 0/return AVERROR_INVALIDDATA/' libavformat/oggdec.c
+	sed -i -e '/^static int hls_decode_entry(/,/^}/s/^    return ctb_addr_ts;/    return more_data ? AVERROR_INVALIDDATA : ctb_addr_ts;/' \
+	  -e 's/^    if (s->is_decoded) {/    if (s->ref \&\& !s->is_decoded) return AVERROR_INVALIDDATA;\n&/' $(call hevc,dec)
+
+# Each bit depth has its own copy of a decoder's inner loops. No encoder in use writes H.264 with 9, 12 or 14 bits, or
+# HEVC with 9, so those are refused.
+drop_rare_depths:
+	sed -i -E '/^ *case (9|12|14):$$/,/break;/d' libavcodec/h264dsp.c libavcodec/h264qpel.c libavcodec/h264pred.c
+	sed -i -E 's/if \(sps->bit_depth_luma < 8 \|\| sps->bit_depth_luma > 14/if (sps->bit_depth_luma != 8 \&\& sps->bit_depth_luma != 10/' \
+	  libavcodec/h264_slice.c
+	sed -i -E '/^ *case 9:$$/,/break;/d' $(call hevc,dsp) $(call hevc,pred) $(call hevc,ps)
+
+# Inlining H.264's arithmetic decoder whole keeps its state in registers. VP9's filters become vector loops once the
+# compiler knows that writing a pixel cannot change their coefficients, and once clamping is two comparisons. The rest
+# is explained in vector/loops.h.
+go_faster:
+	sed -i -E 's/const int16_t \*(filter[xy]?)\b/const int16_t *restrict \1/g' libavcodec/vp9dsp_template.c
+	sed -i 's/if (a&(~0xFF)) return (~a)>>31;/a = a < 0 ? 0 : a; if (a > 255) return 255;/' libavutil/common.h
+	sed -i -E 's/^static (void refill|int av_unused get_cabac(_bypass)?\()/static av_always_inline \1/' libavcodec/cabac_functions.h
+	$(call use_loops,h264_luma_motion,libavcodec/h264qpel.c,ff_h264qpel_init,c$(,) bit_depth)
+	$(call use_loops,h264_chroma_motion,libavcodec/h264chroma.c,ff_h264chroma_init,c$(,) bit_depth)
+	$(call use_loops,h264_deblocking,libavcodec/h264dsp.c,ff_h264dsp_init,c$(,) bit_depth$(,) chroma_format_idc)
+	$(call use_loops,hevc_pixels,$(call hevc,dsp),ff_hevc_dsp_init,hevcdsp$(,) bit_depth)
+
+# Includes vector/$1.h in the file $2, and has its function $3 install those loops where it would install assembly.
+, := ,
+use_loops = sed -i -e '/^\(av_cold \)\?void $3(/i \\\#include "$(dir $(firstword $(MAKEFILE_LIST)))vector/$1.h"' \
+  -e '/^\#if ARCH_AARCH64/i use_vector_loops($4);' $2

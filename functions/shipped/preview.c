@@ -1,23 +1,73 @@
-// Makes a JPEG of one frame of an H.264 clip in an MP4 file, reading only what that frame needs.
+// Makes a picture of one frame of a clip, or an animated one of a few seconds, reading only what those frames need.
 
 #include <driftwood.h>
 
 #include "clip/clip.h"
 #include "io/arguments.h"
 #include "io/output.h"
+#include "picture/animation.h"
+#include "picture/encoding.h"
+
+enum { MAX_LENGTH_MS = 10000, MAX_FPS = 30, USUAL_FPS = 15, FOR_EVER = 0 };
+
+// Encoding more than this would take longer than a function may run.
+enum { MAX_MOVING_PIXELS = 1 << 26 };
+
+static const picture_encoder *const STILL_ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
+static const picture_encoder *const MOVING_ENCODERS[] = {&WEBP_ENCODER, NULL};
+
+typedef struct {
+  buffer encoded;
+  int64_t at_ms, length_ms;
+  int width, height, frames;
+} preview;
+
+static preview encode_still(clip_frame frame, const picture_encoder *encoder, int quality) {
+  preview result = {.at_ms = frame.at_ms, .width = frame.picture.width, .height = frame.picture.height};
+  result.encoded = encoder->encode(&frame.picture, quality);
+  return result;
+}
+
+static preview encode_moving(clip *excerpt, const framing *framing, int quality) {
+  preview result = {0};
+  animation *animation = animation_new(quality, FOR_EVER);
+  for (clip_frame frame; clip_next(excerpt, framing, &frame); result.frames++) {
+    if (result.frames == 0) {
+      result = (preview){.at_ms = frame.at_ms, .width = frame.picture.width, .height = frame.picture.height};
+      if ((int64_t)clip_frame_count(excerpt) * result.width * result.height > MAX_MOVING_PIXELS) {
+        dw_fail("too_large", "%d frames of %d x %d are too many pixels: lower \"max_side\", \"length_ms\" or \"fps\"",
+                clip_frame_count(excerpt), result.width, result.height);
+      }
+    }
+    result.length_ms += frame.duration_ms;
+    animation_add(animation, &frame.picture, frame.duration_ms);
+  }
+  clip_close(excerpt);
+  result.encoded = animation_finish(animation);
+  return result;
+}
 
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "live_state_kib");
+  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "keyframe", "length_ms", "fps", "format", "quality",
+                "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_OUTPUT_SIDE)};
   int64_t at_ms = dw_arg_integer_or("at_ms", 0, INT32_MAX, 0);
+  bool keyframe = dw_arg_boolean_or("keyframe", false), moves = dw_has_arg("length_ms");
+  int length_ms = dw_arg_integer_or("length_ms", 1, MAX_LENGTH_MS, 0), fps = dw_arg_integer_or("fps", 1, MAX_FPS, USUAL_FPS);
+  if (dw_has_arg("fps") && !moves) dw_fail("bad_arguments", "the argument \"fps\" needs \"length_ms\"");
+  const picture_encoder *encoder =
+      encoder_for(output, dw_arg_string_or("format", NULL), moves ? MOVING_ENCODERS : STILL_ENCODERS);
+  int quality = dw_arg_integer_or("quality", 1, 100, encoder->usual_quality);
   dw_live_state live = dw_live_state_fill();
 
-  still still = clip_still(source, at_ms, &framing);
-  buffer encoded = jpeg_encode(&still.picture, DEFAULT_QUALITY);
-  save_media(output, &encoded);
+  preview made = moves ? encode_moving(clip_open(source, at_ms, keyframe, length_ms, fps), &framing, quality)
+                       : encode_still((keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing), encoder, quality);
+  save_media(output, &made.encoded);
 
   dw_live_state_check(live);
-  printf("{\"at_ms\": %lld, \"width\": %d, \"height\": %d, \"bytes\": %zu}", (long long)still.at_ms,
-         still.picture.width, still.picture.height, encoded.length);
+  printf("{\"at_ms\": %lld, \"width\": %d, \"height\": %d, \"bytes\": %zu", (long long)made.at_ms, made.width, made.height,
+         made.encoded.length);
+  if (moves) printf(", \"frames\": %d, \"length_ms\": %lld", made.frames, (long long)made.length_ms);
+  printf("}");
 }

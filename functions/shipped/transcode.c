@@ -1,6 +1,7 @@
-// Encodes an excerpt of a WAV or FLAC recording as Opus or MP3.
+// Encodes an excerpt of a recording, or of a clip's sound track, as Opus or MP3.
 
 #include <driftwood.h>
+#include <strings.h>
 
 #include "io/arguments.h"
 #include "io/output.h"
@@ -10,10 +11,27 @@ enum { MAX_LENGTH_MS = 30000 };
 
 static const char OPUS[] = "opus", MP3[] = "mp3";
 
+static const char *choose_format(const char *output) {
+  static const char *const OTHERS[] = {".aac", ".aif", ".aiff", ".flac", ".m4a", ".mka", ".mov", ".mp4", ".wav", ".webm", ".wma"};
+  if (dw_has_arg("format")) {
+    const char *format = dw_arg_string("format");
+    if (strcmp(format, OPUS) == 0) return OPUS;
+    if (strcmp(format, MP3) == 0) return MP3;
+    dw_fail("bad_arguments", "the argument \"format\" must be \"opus\" or \"mp3\"");
+  }
+  const char *extension = strrchr(output, '.') ?: "";
+  for (size_t i = 0; i < sizeof OTHERS / sizeof *OTHERS; i++) {
+    if (strcasecmp(extension, OTHERS[i]) == 0) {
+      dw_fail("bad_arguments", "the \"output\" %s is named as %s, but the format can only be opus or mp3", output, extension + 1);
+    }
+  }
+  return strcasecmp(extension, ".mp3") == 0 ? MP3 : OPUS;
+}
+
 int main(void) {
   DW_ALLOW_ARGS("source", "output", "format", "kbit_s", "start_ms", "length_ms", "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
-  const char *format = format_argument(output, OPUS, MP3);
+  const char *format = choose_format(output);
   int kbit_s = format == MP3 ? dw_arg_integer_or("kbit_s", 8, 320, 128) : dw_arg_integer_or("kbit_s", 6, 510, 96);
   int64_t start_ms = dw_arg_integer_or("start_ms", 0, INT32_MAX, 0);
   int64_t length_ms = dw_arg_integer_or("length_ms", 1, MAX_LENGTH_MS, MAX_LENGTH_MS);

@@ -1,112 +1,248 @@
 #include "clip/clip.h"
 
-#include <libavcodec/avcodec.h>
+#include <libavutil/dovi_meta.h>
+#include <libavutil/opt.h>
 
 #include "clip/frame.h"
-#include "clip/mp4.h"
+#include "clip/frame_header.h"
+#include "clip/timeline.h"
 #include "io/ffmpeg.h"
 #include "picture/framing.h"
 
-enum { MAX_FRAME_PIXELS = 4096 * 2304 };
+enum { MAX_FRAME_PIXELS = 8192 * 4352 };
 
-// What decoding may cost, in pixels. It is counted and not timed, so that a replay stops at the same
-// frame. A coded byte takes about as long as COST_OF_A_BYTE pixels.
-enum { DECODING_BUDGET = 80 * 1000 * 1000, COST_OF_A_BYTE = 8 };
+// Even frames in which nothing moves could not be decoded within a function's CPU limit beyond this many pixels.
+static const int64_t MAX_DECODED_PIXELS = INT64_C(10) * 1000 * 1000 * 1000;
 
-// Frames are stored in the order of decoding, and the decoder gives them back in the order of showing.
-typedef struct {
-  mp4 *file;
+// This profile of Dolby Vision has a colour space of its own. The others are also plain HDR10, HLG or SDR.
+enum { DOLBY_VISION_ONLY_PROFILE = 5 };
+
+enum { H264_PROFILE_AT = 1, H264_HIGH_444_PROFILE = 244 };
+
+struct clip {
+  container file;
+  timeline timeline;
+  excerpt excerpt;
+  int64_t at_ms;
   AVCodecContext *decoder;
-  int64_t wanted;
-  int max_side;
-  AVFrame *best, *next;
-  int64_t spent;
-} search;
+  int x264_build;
+  int packets_sent, frames_given;
+  int top_layer;      // The highest temporal layer in the excerpt.
+  int width, height;  // Of the first picture given, before it was turned upright.
+};
 
-static bool has_frame(const search *self) { return self->best->buf[0] != NULL; }
-
-static AVCodecContext *open_decoder(mp4 *file) {
-  const AVCodecParameters *track = file->video->codecpar;
-  require_decodable_size(&file->source, track->width, track->height, MAX_FRAME_PIXELS);
-  const AVCodec *h264 = h264_decoder();
-  AVCodecContext *decoder = avcodec_alloc_context3(h264);
-  mp4_check(file, decoder == NULL ? AVERROR(ENOMEM) : avcodec_parameters_to_context(decoder, track));
-  decoder->max_pixels = MAX_FRAME_PIXELS;
-  decoder->thread_count = 1;
-  mp4_check(file, avcodec_open2(decoder, h264, NULL));
-  return decoder;
-}
-
-// Gives the decoder a packet, or NULL for the end, and keeps the latest frame that is not too late.
-static void decode(search *self, const AVPacket *packet) {
-  mp4_check(self->file, avcodec_send_packet(self->decoder, packet));
-  int status;
-  while ((status = avcodec_receive_frame(self->decoder, self->next)) != AVERROR(EAGAIN) && status != AVERROR_EOF) {
-    mp4_check(self->file, status);
-    // FFmpeg paints over damage. That would be a wrong answer.
-    if (self->next->decode_error_flags != 0) mp4_check(self->file, AVERROR_INVALIDDATA);
-    self->spent += self->next->width * self->next->height;
-    if (has_frame(self) && self->next->pts > self->wanted) continue;
-    av_frame_unref(self->best);
-    av_frame_move_ref(self->best, self->next);
+static const AVCodec *find_decoder(enum AVCodecID codec) {
+  switch (codec) {
+    case AV_CODEC_ID_H264: return h264_decoder();
+    case AV_CODEC_ID_HEVC: return hevc_decoder();
+    case AV_CODEC_ID_VP8: return FFMPEG_DECODER(vp8);
+    case AV_CODEC_ID_VP9: return FFMPEG_DECODER(vp9);
+    case AV_CODEC_ID_AV1: return FFMPEG_DECODER(libdav1d);
+    default: return NULL;
   }
 }
 
-static bool is_on_screen(const AVPacket *packet, int64_t time) {
-  return packet->pts == time || (packet->pts < time && time < packet->pts + packet->duration);
+// Until 2017, x264 wrote 4:4:4 slightly wrongly. FFmpeg allows for that if it knows x264's version, which only the
+// clip's first frame names. Returns -1 for any other clip.
+static int find_x264_build(container *file) {
+  static const char SIGNATURE[] = "x264 - core ";
+  const AVCodecParameters *track = file->track->codecpar;
+  if (track->codec_id != AV_CODEC_ID_H264 || track->extradata_size <= H264_PROFILE_AT ||
+      track->extradata[H264_PROFILE_AT] != H264_HIGH_444_PROFILE) {
+    return -1;
+  }
+  AVPacket *first = av_packet_alloc();
+  int build = -1, length = strlen(SIGNATURE);
+  container_read(file, first);
+  for (int at = 0; build < 0 && at + length < first->size; at++) {
+    if (memcmp(first->data + at, SIGNATURE, length) == 0) build = atoi((const char *)first->data + at + length);
+  }
+  av_packet_free(&first);
+  container_rewind(file);
+  return build;
 }
 
-static bool is_over(const AVPacket *packet, int64_t time) {
-  return packet->duration > 0 && packet->pts + packet->duration <= time;
+static clip *open_track(const char *key) {
+  reader source = reader_open(key, SEEKING_WINDOW_BYTES);
+  clip *self = dw_alloc(sizeof *self);
+  container_open(&self->file, source, "an MP4, MOV or WebM clip");
+  container_select_decodable(&self->file, AVMEDIA_TYPE_VIDEO, find_decoder);
+  const AVStream *track = self->file.track;
+  require_decodable_size(&source, track->codecpar->width, track->codecpar->height, MAX_FRAME_PIXELS);
+  const AVDOVIDecoderConfigurationRecord *dolby = (const void *)track_side_data(track, AV_PKT_DATA_DOVI_CONF);
+  if (dolby != NULL && dolby->dv_profile == DOLBY_VISION_ONLY_PROFILE) {
+    dw_fail("bad_media", "%s is unsupported: it is Dolby Vision of profile 5", key);
+  }
+  self->x264_build = find_x264_build(&self->file);
+  self->timeline = timeline_open(&self->file);
+  return self;
 }
 
-// Then the resizer hides the edges of blocks, and the last frame, which no other will refer to, need not be smoothed.
-static bool shrinks_by_half(const search *self) {
-  const AVCodecParameters *track = self->file->video->codecpar;
-  return 2 * self->max_side <= (track->width > track->height ? track->width : track->height);
+// HEVC may mark a frame as unreferenced although frames of a higher temporal layer refer to it.
+static int temporal_layer(const clip *self, const AVPacket *packet) {
+  return read_frame_header(self->file.track->codecpar, packet).temporal_layer;
 }
 
-static void find_frame(search *self) {
-  AVPacket *packet = av_packet_alloc();
-  mp4_read_keyframe(self->file, self->wanted, packet);
-  int64_t keyframe_time = packet->pts;
-  do {
-    // What is shown before the keyframe may refer to frames that we have not read.
-    if (packet->pts < keyframe_time) continue;
-    self->decoder->skip_frame = is_over(packet, self->wanted) ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
-    if (is_on_screen(packet, self->wanted) && shrinks_by_half(self)) self->decoder->skip_loop_filter = AVDISCARD_ALL;
-    decode(self, packet);
-    self->spent += (int64_t)packet->size * COST_OF_A_BYTE;
-    if (is_on_screen(packet, self->wanted) || self->spent > DECODING_BUDGET) break;
-  } while (mp4_read(self->file, packet) && packet->dts <= self->wanted);
-  av_packet_free(&packet);
-  decode(self, NULL);
-  if (!has_frame(self)) reader_fail_truncated(&self->file->source);
+// The most frames that are decoded before some frame, yet shown after it. A decoder that has to guess may drop a frame.
+static int reordering_depth(const excerpt *excerpt) {
+  enum { NEARBY = 32, MOST = 16 };
+  int depth = 0;
+  for (int i = 0; i < excerpt->packet_count; i++) {
+    int ahead = 0;
+    for (int j = FFMAX(0, i - NEARBY); j < i; j++) ahead += excerpt->packets[j]->pts > excerpt->packets[i]->pts;
+    depth = FFMAX(depth, ahead);
+  }
+  return FFMIN(depth, MOST);
+}
+
+static void start_decoding(clip *self) {
+  const AVCodecParameters *track = self->file.track->codecpar;
+  const excerpt *excerpt = &self->excerpt;
+  if ((int64_t)track->width * track->height * excerpt->packet_count > MAX_DECODED_PIXELS) {
+    dw_fail("too_large", "%s is too large: this needs %d frames of %d x %d from the keyframe before it. Ask for "
+            "\"keyframe\": true", self->file.source.key, excerpt->packet_count, track->width, track->height);
+  }
+  for (int i = 0; i < excerpt->packet_count; i++) {
+    self->top_layer = FFMAX(self->top_layer, temporal_layer(self, excerpt->packets[i]));
+  }
+  AVCodecContext *decoder = self->decoder = container_new_decoder(&self->file, find_decoder);
+  decoder->max_pixels = MAX_FRAME_PIXELS;
+  decoder->has_b_frames = reordering_depth(excerpt);
+  if (self->x264_build > 0) av_opt_set_int(decoder->priv_data, "x264_build", self->x264_build, 0);
+  // Otherwise the HEVC decoder skips what it cannot parse, and says nothing.
+  if (track->codec_id == AV_CODEC_ID_HEVC) decoder->err_recognition = AV_EF_EXPLODE;
+  container_check(&self->file, avcodec_open2(decoder, NULL, NULL));
+}
+
+static bool is_wanted(const excerpt *excerpt, const AVPacket *packet) {
+  for (int i = 0; i < excerpt->wanted_count; i++) {
+    if (excerpt->wanted[i] == packet->pts) return true;
+  }
+  return false;
+}
+
+// Then the resizer hides the edges of blocks, so a frame that no other will refer to need not be smoothed.
+static bool shrinks_by_half(const clip *self, const framing *framing) {
+  const AVCodecParameters *track = self->file.track->codecpar;
+  resizing plan = plan_resizing(track->width, track->height, track_orientation(self->file.track), framing);
+  return 2 * plan.width <= plan.x.end - plan.x.start;
+}
+
+// The size in the container's header has been checked, but a frame may claim another. Each decoder has its own way to
+// refuse one that is too large: it keeps that size, or sets it to zero, or returns ERANGE.
+static void check_decoder(const clip *self, int status) {
+  if (status >= 0) return;
+  const AVCodecContext *decoder = self->decoder;
+  int64_t pixels = (int64_t)decoder->coded_width * decoder->coded_height;
+  if (pixels > MAX_FRAME_PIXELS || decoder->width == 0 || status == AVERROR(ERANGE)) {
+    dw_fail("too_large", "%s is too large: one of its frames claims more than the limit of %d megapixels",
+            self->file.source.key, MAX_FRAME_PIXELS / 1000000);
+  }
+  container_check(&self->file, status);
+}
+
+// Gives the decoder the next packet, or tells it that there are no more.
+static void feed_decoder(clip *self, const framing *framing) {
+  excerpt *excerpt = &self->excerpt;
+  AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
+  enum AVCodecID codec = self->decoder->codec_id;
+  if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
+    bool may_skip = !is_wanted(excerpt, packet) && temporal_layer(self, packet) == self->top_layer;
+    self->decoder->skip_frame = may_skip ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+    if (self->packets_sent == excerpt->packet_count && shrinks_by_half(self, framing)) {
+      self->decoder->skip_loop_filter = AVDISCARD_ALL;
+    }
+  }
+  check_decoder(self, avcodec_send_packet(self->decoder, packet));
+  if (packet != NULL) av_packet_unref(packet);
+}
+
+static AVFrame *decode_until(clip *self, int64_t time, const framing *framing) {
+  AVFrame *frame = av_frame_alloc();
+  while (true) {
+    int status = avcodec_receive_frame(self->decoder, frame);
+    if (status == AVERROR(EAGAIN)) {
+      feed_decoder(self, framing);
+      continue;
+    }
+    if (status == AVERROR_EOF) container_fail_corrupt(&self->file, "that frame cannot be rebuilt from its keyframe");
+    check_decoder(self, status);
+    // FFmpeg paints over damage. That would be a wrong answer.
+    if (frame->decode_error_flags != 0) container_fail_corrupt(&self->file, "a frame is damaged");
+    if (frame->pts == time) return frame;
+  }
 }
 
 // The plan is made for square pixels, as a player shows them, and then put back into stored ones.
-static resizing plan_for(const mp4 *file, AVFrame *frame, orientation orientation, const framing *framing) {
-  AVRational shape = av_guess_sample_aspect_ratio(file->demuxer, file->video, frame);
+static resizing plan_for(clip *self, AVFrame *frame, orientation orientation, const framing *framing) {
+  AVRational shape = av_guess_sample_aspect_ratio(self->file.demuxer, self->file.track, frame);
   double stretch = shape.num > 0 ? av_q2d(shape) : 1;
   resizing plan = plan_resizing(frame->width * stretch, frame->height, orientation, framing);
   plan.x = (span){plan.x.start / stretch, plan.x.end / stretch};
+  // A clip from a video call may change its size on the way.
+  if (self->frames_given == 0) {
+    self->width = plan.width;
+    self->height = plan.height;
+  }
+  plan.width = self->width;
+  plan.height = self->height;
   return plan;
 }
 
-still clip_still(const char *key, int64_t at_ms, const framing *framing) {
-  mp4 file;
-  mp4_open(&file, key);
-  search search = {
-      &file, open_decoder(&file), mp4_time(&file, at_ms), framing->max_side, av_frame_alloc(), av_frame_alloc(), 0};
-  find_frame(&search);
+bool clip_next(clip *self, const framing *framing, clip_frame *result) {
+  const excerpt *excerpt = &self->excerpt;
+  int index = self->frames_given;
+  if (index == excerpt->wanted_count) return false;
+  if (self->decoder == NULL) start_decoding(self);
 
-  orientation orientation = mp4_orientation(&file);
-  still result = {frame_to_picture(search.best, plan_for(&file, search.best, orientation, framing)),
-                  mp4_milliseconds(&file, search.best->pts)};
-  picture_turn_upright(&result.picture, orientation);
-  av_frame_free(&search.best);
-  av_frame_free(&search.next);
-  avcodec_free_context(&search.decoder);
-  mp4_close(&file);
-  return result;
+  AVFrame *frame = decode_until(self, excerpt->wanted[index], framing);
+  orientation orientation = track_orientation(self->file.track);
+  result->picture = frame_to_picture(&self->file, frame, plan_for(self, frame, orientation, framing));
+  av_frame_free(&frame);
+  picture_turn_upright(&result->picture, orientation);
+
+  bool is_last = ++self->frames_given == excerpt->wanted_count;
+  int64_t until_ms = is_last ? excerpt->end_ms : timeline_milliseconds(&self->timeline, excerpt->wanted[index + 1]);
+  result->at_ms = FFMAX(0, timeline_milliseconds(&self->timeline, excerpt->wanted[index]));
+  result->duration_ms = FFMAX(1, until_ms - (index == 0 ? self->at_ms : result->at_ms));
+  return true;
+}
+
+int clip_frame_count(const clip *self) { return self->excerpt.wanted_count; }
+
+void clip_close(clip *self) {
+  avcodec_free_context(&self->decoder);
+  excerpt_free(&self->excerpt);
+  timeline_close(&self->timeline);
+  container_close(&self->file);
+  free(self);
+}
+
+clip *clip_open(const char *key, int64_t at_ms, bool from_keyframe, int64_t length_ms, int frames_per_second) {
+  clip *self = open_track(key);
+  if (from_keyframe) {
+    excerpt keyframe = timeline_read_nearest_keyframe(&self->timeline, at_ms);
+    at_ms = FFMAX(0, timeline_milliseconds(&self->timeline, keyframe.wanted[0]));
+    excerpt_free(&keyframe);
+  }
+  self->at_ms = at_ms;
+  self->excerpt = timeline_read_excerpt(&self->timeline, (sampling){at_ms, length_ms, frames_per_second});
+  return self;
+}
+
+static clip_frame take_only_frame(clip *self, const framing *framing) {
+  clip_frame frame;
+  clip_next(self, framing, &frame);
+  clip_close(self);
+  return frame;
+}
+
+clip_frame clip_still(const char *key, int64_t at_ms, const framing *framing) {
+  return take_only_frame(clip_open(key, at_ms, false, 0, 1), framing);
+}
+
+clip_frame clip_keyframe(const char *key, int64_t at_ms, const framing *framing) {
+  clip *self = open_track(key);
+  self->excerpt = timeline_read_nearest_keyframe(&self->timeline, at_ms);
+  return take_only_frame(self, framing);
 }

@@ -1,9 +1,11 @@
-// From a decoded video frame to a picture.
+// From a decoded video frame to a picture in sRGB.
 #pragma once
 
 #include <libavutil/frame.h>
 
+#include "clip/container.h"
 #include "picture/resizer.h"
 
-// Resizes the frame's planes, and only then converts their few remaining pixels to RGB.
-picture frame_to_picture(const AVFrame *frame, resizing plan);
+// Shrinks first, and only then converts the few pixels that remain. What the frame does not say about its colours is
+// taken from the container's selected track.
+picture frame_to_picture(const container *file, AVFrame *frame, resizing plan);

@@ -1,3 +1,4 @@
+#include <driftwood.h>
 #include <lame/lame.h>
 
 #include "sound/sound.h"
@@ -24,14 +25,14 @@ static void encode_block(lame_t lame, sound_block block, int channels, buffer *e
 buffer encode_as_mp3(sound *self, int kbit_s) {
   lame_t lame = lame_init();
   if (lame == NULL) dw_fail("memory_limit", "cannot allocate an MP3 encoder");
-  lame_set_in_samplerate(lame, self->rate);
-  lame_set_num_channels(lame, self->channels);
+  lame_set_in_samplerate(lame, sound_rate(self));
+  lame_set_num_channels(lame, sound_channels(self));
   lame_set_brate(lame, kbit_s);
   lame_set_quality(lame, EFFORT);
   check(lame_init_params(lame));
 
   buffer encoded = {0};
-  for (sound_block block; (block = sound_next(self)).frames > 0;) encode_block(lame, block, self->channels, &encoded);
+  for (sound_block block; (block = sound_next(self)).frames > 0;) encode_block(lame, block, sound_channels(self), &encoded);
   uint8_t *tail = buffer_reserve(&encoded, SLACK_BYTES);
   encoded.length += check(lame_encode_flush(lame, tail, SLACK_BYTES));
   // The first MP3 frame was kept free for this tag, which tells a player the exact length.

@@ -1,3 +1,4 @@
+#include <driftwood.h>
 #include <opusenc.h>
 
 #include "sound/sound.h"
@@ -24,7 +25,7 @@ buffer encode_as_opus(sound *self, int kbit_s) {
   int status;
   OggOpusComments *comments = ope_comments_create();
   OggOpusEnc *encoder = ope_encoder_create_callbacks(&(OpusEncCallbacks){take_page, on_close}, &encoded, comments,
-                                                     self->rate, self->channels, 0, &status);
+                                                     sound_rate(self), sound_channels(self), 0, &status);
   check(status);
   check(ope_encoder_ctl(encoder, OPE_SET_SERIALNO(STREAM_SERIAL_NUMBER)));
   check(ope_encoder_ctl(encoder, OPE_SET_DECISION_DELAY(0)));

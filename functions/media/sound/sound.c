@@ -1,54 +1,252 @@
+// Positions are counted in frames from the track's first sample. A packet's timestamp is used to find our place after a
+// seek, and from then on only to notice that something is missing, since many are rounded to a millisecond.
+
 #include "sound/sound.h"
 
-enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 2 };
+#include <libswresample/swresample.h>
 
-static void read_header(sound *self) {
-  reader *source = &self->source;
-  if (reader_sees(source, 0, "RIFF") && reader_sees(source, 8, "WAVE")) {
-    wav_open(self);
-  } else if (reader_sees(source, 0, "fLaC") || reader_sees(source, 0, "ID3")) {
-    flac_open(self);
-  } else {
-    dw_fail("bad_media", "%s is corrupt or in an unsupported format: it is not WAV or FLAC audio", source->key);
+#include "clip/container.h"
+#include "io/bytes.h"
+#include "io/ffmpeg.h"
+
+enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 8, STEREO = 2 };
+
+// A lossy decoder needs what came before to give its first frames exactly. MP3 at a low bit rate needs the most.
+enum { PREROLL_MS = 500 };
+
+// An excerpt that starts sooner than this is reached by decoding, which counts samples exactly.
+enum { LEAST_LOSSY_SEEK_MS = 5000, LEAST_LOSSLESS_SEEK_MS = 1000 };
+
+// By this many frames a lossy format's timestamps and length may be off although nothing is missing.
+enum { LOSSY_SLACK_FRAMES = 4096 };
+
+enum { SILENT_BLOCK_FRAMES = 4096 };
+
+// What a program that wrote a WAV file to a pipe leaves as its size. Some leave more.
+static const uint32_t UNKNOWN_WAV_SIZE = 0x7FFF0000;
+
+static const int64_t UNKNOWN = INT64_MIN;
+
+struct sound {
+  container file;
+  AVCodecContext *decoder;
+  AVPacket *packet;
+  AVFrame *decoded;
+  SwrContext *converter;
+  int rate, channels;
+  bool is_lossless;
+  int64_t origin;                // The timestamp of the first sample.
+  int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
+  AVFrame *block;                // The latest sound that was decoded, in the format that we give.
+  int64_t block_start;           // Or UNKNOWN, after a seek.
+  int16_t *silence;
+};
+
+static const AVCodec *find_decoder(enum AVCodecID codec) {
+  switch (codec) {
+    case AV_CODEC_ID_AAC: return aac_decoder();
+    case AV_CODEC_ID_MP3: return FFMPEG_DECODER(mp3float);
+    case AV_CODEC_ID_VORBIS: return FFMPEG_DECODER(vorbis);
+    case AV_CODEC_ID_OPUS: return FFMPEG_DECODER(opus);
+    case AV_CODEC_ID_FLAC: return FFMPEG_DECODER(flac);
+    case AV_CODEC_ID_ALAC: return FFMPEG_DECODER(alac);
+    case AV_CODEC_ID_PCM_U8: return FFMPEG_DECODER(pcm_u8);
+    case AV_CODEC_ID_PCM_S16LE: return FFMPEG_DECODER(pcm_s16le);
+    case AV_CODEC_ID_PCM_S16BE: return FFMPEG_DECODER(pcm_s16be);
+    case AV_CODEC_ID_PCM_S24LE: return FFMPEG_DECODER(pcm_s24le);
+    case AV_CODEC_ID_PCM_S24BE: return FFMPEG_DECODER(pcm_s24be);
+    case AV_CODEC_ID_PCM_S32LE: return FFMPEG_DECODER(pcm_s32le);
+    case AV_CODEC_ID_PCM_S32BE: return FFMPEG_DECODER(pcm_s32be);
+    case AV_CODEC_ID_PCM_F32LE: return FFMPEG_DECODER(pcm_f32le);
+    case AV_CODEC_ID_PCM_F32BE: return FFMPEG_DECODER(pcm_f32be);
+    case AV_CODEC_ID_PCM_F64LE: return FFMPEG_DECODER(pcm_f64le);
+    case AV_CODEC_ID_PCM_ALAW: return FFMPEG_DECODER(pcm_alaw);
+    case AV_CODEC_ID_PCM_MULAW: return FFMPEG_DECODER(pcm_mulaw);
+    default: return NULL;
   }
-  if (self->channels < 1 || self->channels > MAX_CHANNELS || self->rate < MIN_RATE || self->rate > MAX_RATE) {
-    dw_fail("bad_media", "%s is unsupported: it has %d channels at %d Hz, not mono or stereo at %d to %d Hz",
-            source->key, self->channels, self->rate, MIN_RATE, MAX_RATE);
+}
+
+int sound_rate(const sound *self) { return self->rate; }
+int sound_channels(const sound *self) { return self->channels; }
+
+static int64_t frames_in(const sound *self, int64_t time) {
+  return av_rescale_q(time, self->file.track->time_base, (AVRational){1, self->rate});
+}
+
+static int64_t slack_frames(const sound *self) { return self->is_lossless ? self->rate / 500 : LOSSY_SLACK_FRAMES; }
+
+// Decodes the next piece of sound into `decoded`. False at the end.
+static bool decode(sound *self) {
+  int status;
+  while ((status = avcodec_receive_frame(self->decoder, self->decoded)) == AVERROR(EAGAIN)) {
+    status = avcodec_send_packet(self->decoder, container_read(&self->file, self->packet) ? self->packet : NULL);
+    if (status < 0) break;
+  }
+  if (status == AVERROR_EOF) return false;
+  // MP3 files end in all kinds of tags, and a stream that was recorded may stop within a frame.
+  bool is_raw_stream = container_is(&self->file, "mp3") || container_is(&self->file, "aac");
+  if (status < 0 && is_raw_stream && !container_read(&self->file, self->packet)) return false;
+  container_check(&self->file, status);
+  return true;
+}
+
+static void require_usual_format(const sound *self) {
+  int rate = self->decoded->sample_rate, channels = self->decoded->ch_layout.nb_channels;
+  if (channels < 1 || channels > MAX_CHANNELS || rate < MIN_RATE || rate > MAX_RATE) {
+    dw_fail("bad_media", "%s is unsupported: it has %d channels at %d Hz, not 1 to %d at %d to %d Hz",
+            self->file.source.key, channels, rate, MAX_CHANNELS, MIN_RATE, MAX_RATE);
+  }
+}
+
+// A broadcast may change its rate or channels on the way. The converter then starts anew.
+static void convert(sound *self) {
+  require_usual_format(self);
+  AVChannelLayout *layout = &self->decoded->ch_layout;
+  if (layout->order == AV_CHANNEL_ORDER_UNSPEC) av_channel_layout_default(layout, layout->nb_channels);
+  for (int attempt = 0;; attempt++) {
+    av_frame_unref(self->block);
+    self->block->format = AV_SAMPLE_FMT_S16;
+    self->block->sample_rate = self->rate;
+    av_channel_layout_default(&self->block->ch_layout, self->channels);
+    int status = swr_convert_frame(self->converter, self->block, self->decoded);
+    if (status != AVERROR_INPUT_CHANGED || attempt > 0) return container_check(&self->file, status);
+    swr_close(self->converter);
+  }
+}
+
+// Puts the piece that was just decoded after the one before it. A clip may have pauses in its sound, which are given as
+// silence. In FLAC a gap means that the demuxer has skipped something damaged. Ogg's timestamps are too often wrong to
+// mean anything, and the other formats have none of their own.
+static void take_decoded(sound *self) {
+  int64_t counted = self->block_start == UNKNOWN ? UNKNOWN : self->block_start + self->block->nb_samples;
+  int64_t stamped = self->decoded->pts == AV_NOPTS_VALUE ? counted : frames_in(self, self->decoded->pts - self->origin);
+  // A short pause before the excerpt must count, as it would have if we had found our place by seeking.
+  bool is_before_excerpt = self->start > 0 && self->position == self->start;
+  bool has_gap = counted != UNKNOWN && stamped > counted + slack_frames(self) / (is_before_excerpt ? 3 : 1);
+  if (has_gap && container_is(&self->file, "flac")) container_fail_corrupt(&self->file, "a part of its sound is missing");
+  bool has_pause = has_gap && (container_is(&self->file, "mov") || container_is(&self->file, "matroska"));
+  self->block_start = counted == UNKNOWN || has_pause ? stamped : counted;
+  convert(self);
+}
+
+// The WAV demuxer forgets the length in the header if the file is too short for it.
+static bool is_truncated_wav(sound *self) {
+  if (!container_is(&self->file, "wav") || self->file.track->duration > 0) return false;
+  uint8_t header[8];
+  self->file.source.position = 0;
+  reader_read_exactly(&self->file.source, header, sizeof header);
+  return little32(header + 4) < UNKNOWN_WAV_SIZE && little32(header + 4) > self->file.source.size;
+}
+
+// Called when the track has no more sound. These formats have no index that would show that their end is missing.
+static void check_end(sound *self) {
+  int64_t duration = self->file.track->duration;
+  int64_t reached = self->block_start == UNKNOWN ? 0 : self->block_start + self->block->nb_samples;
+  bool declares_length = duration > 0 && (container_is(&self->file, "flac") || container_is(&self->file, "mp3"));
+  if ((declares_length && reached + slack_frames(self) < frames_in(self, duration)) || is_truncated_wav(self)) {
+    reader_fail_truncated(&self->file.source);
   }
 }
 
 static _Noreturn void fail_past_end(const sound *self) {
-  if (self->start == 0) dw_fail("bad_media", "%s holds no sound", self->source.key);
-  dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->source.key);
+  dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
+}
+
+// Decodes from `lead` frames before the excerpt. False if the demuxer lands too late, as one without an index may.
+static bool seek_to_start(sound *self, int64_t lead) {
+  AVRational unit = self->file.track->time_base;
+  int64_t time = self->origin + av_rescale_q(self->start - lead, (AVRational){1, self->rate}, unit);
+  if (lead < self->start) {
+    container_seek(&self->file, time);
+  } else {
+    container_rewind(&self->file);
+  }
+  avcodec_flush_buffers(self->decoder);
+  self->block_start = UNKNOWN;
+  while (self->block_start == UNKNOWN && decode(self)) take_decoded(self);
+  return self->block_start != UNKNOWN && self->block_start <= self->start - (self->is_lossless ? 0 : lead / 2);
+}
+
+// ADTS has neither an index nor timestamps, but all its packets are equally long.
+static void skip_to_start(sound *self, int64_t lead) {
+  while (self->block_start < self->start - lead && container_read(&self->file, self->packet)) {
+    self->block_start += self->block->nb_samples;
+  }
+}
+
+static void go_to_start(sound *self) {
+  int64_t lead = self->is_lossless ? 1 : PREROLL_MS * self->rate / 1000;
+  if (container_is(&self->file, "aac")) return skip_to_start(self, lead);
+  while (!seek_to_start(self, lead) && lead < self->start) lead = FFMIN(self->start, 2 * lead + self->rate);
+}
+
+static void open_decoder(sound *self) {
+  container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_decoder);
+  self->decoder = container_new_decoder(&self->file, find_decoder);
+  self->is_lossless = avcodec_descriptor_get(self->decoder->codec_id)->props & AV_CODEC_PROP_LOSSLESS;
+  if (self->decoder->codec_id == AV_CODEC_ID_FLAC) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
+  container_check(&self->file, avcodec_open2(self->decoder, NULL, NULL));
+  self->packet = av_packet_alloc();
+  self->decoded = av_frame_alloc();
+  self->block = av_frame_alloc();
+  self->converter = swr_alloc();
 }
 
 sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
   reader source = reader_open(key, SEEKING_WINDOW_BYTES);
-  sound *self = allocate(1, sizeof *self);
-  *self = (sound){.source = source};
-  read_header(self);
+  sound *self = dw_alloc(sizeof *self);
+  container_open(&self->file, source, "WAV, FLAC, MP3, AAC, Ogg, or an MP4, MOV or WebM clip");
+  open_decoder(self);
+
+  // Only the first samples tell for sure where the track begins, and at which rate: AAC's header may give half of it.
+  if (!decode(self)) dw_fail("bad_media", "%s is truncated, or holds no sound", key);
+  require_usual_format(self);
+  self->rate = self->decoded->sample_rate;
+  self->channels = FFMIN(self->decoded->ch_layout.nb_channels, STEREO);
+  self->origin = self->decoded->pts == AV_NOPTS_VALUE ? 0 : self->decoded->pts;
   self->position = self->start = start_ms * self->rate / 1000;
   self->end = self->start + length_ms * self->rate / 1000;
-  if (self->end > self->frames) self->end = self->frames;
-  if (self->start >= self->end) fail_past_end(self);
-  if (self->start > 0) self->decoder->seek(self, self->start);
+  convert(self);
+
+  if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return self;
+  if (self->file.track->duration > 0 && start_ms > container_declared_ms(&self->file) + PREROLL_MS) fail_past_end(self);
+  go_to_start(self);
   return self;
 }
 
 sound_block sound_next(sound *self) {
   if (self->position == self->end) return (sound_block){0};
-  sound_block block = self->decoder->next(self);
-  if (block.frames == 0 && self->frames != UNKNOWN_FRAMES) reader_fail_truncated(&self->source);
-  if (block.frames == 0 && self->position == self->start) fail_past_end(self);
-  if (block.frames > self->end - self->position) block.frames = self->end - self->position;
+  while (self->block_start == UNKNOWN || self->position >= self->block_start + self->block->nb_samples) {
+    if (!decode(self)) {
+      check_end(self);
+      if (self->position == self->start) fail_past_end(self);
+      self->end = self->position;
+      return (sound_block){0};
+    }
+    take_decoded(self);
+  }
+  sound_block block;
+  int64_t offset = self->position - self->block_start;
+  if (offset >= 0) {
+    block = (sound_block){(int16_t *)self->block->data[0] + offset * self->channels, self->block->nb_samples - offset};
+  } else {
+    self->silence = self->silence ?: dw_alloc(SILENT_BLOCK_FRAMES * STEREO * sizeof(int16_t));
+    block = (sound_block){self->silence, FFMIN(-offset, SILENT_BLOCK_FRAMES)};
+  }
+  block.frames = FFMIN(block.frames, self->end - self->position);
   self->position += block.frames;
   return block;
 }
 
 int64_t sound_close(sound *self) {
   int64_t decoded_ms = ((self->position - self->start) * 1000 + self->rate / 2) / self->rate;
-  self->decoder->close(self);
-  reader_close(&self->source);
+  swr_free(&self->converter);
+  av_frame_free(&self->block);
+  av_frame_free(&self->decoded);
+  av_packet_free(&self->packet);
+  avcodec_free_context(&self->decoder);
+  container_close(&self->file);
+  free(self->silence);
   free(self);
   return decoded_ms;
 }

@@ -6,6 +6,7 @@ import dev.driftwood.lab.media.synthesis.Photos;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PreviewTest {
     /** At 25 frames a second. It scrolls so fast that no frame looks like its neighbours. */
     private static final String SCROLLING = "-framerate 25 -i scene.jpg -vf format=yuv420p,loop=-1:1,scroll=h=0.037";
+
+    private static final String X265 = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=none";
 
     private static Workbench bench;
 
@@ -71,6 +74,99 @@ class PreviewTest {
         }
     }
 
+    /** HEVC's groups of pictures are open, so frame 19 follows keyframe 20 in the file. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-c:v libx264 kind.mkv",
+                "-c:v libx264 kind.mov",
+                X265 + ":b-adapt=0 -tag:v hvc1 kind.mov",
+                X265 + ":b-adapt=0:temporal-layers=1 -pix_fmt yuv420p10le -colorspace bt709 kind.mp4",
+                X265 + " -pix_fmt yuv444p12le -movflags frag_keyframe+empty_moov kind.mp4",
+                X265 + " -pix_fmt gray kind.mkv",
+                "-c:v libvpx -b:v 2M kind.webm",
+                "-c:v libvpx-vp9 -cpu-used 8 -color_range pc -live 1 kind.webm",
+                "-c:v libvpx-vp9 -cpu-used 8 -pix_fmt yuv420p10le -colorspace smpte240m kind.mp4",
+                "-c:v libaom-av1 -cpu-used 8 -usage realtime kind.webm",
+                "-c:v libaom-av1 -cpu-used 8 -usage realtime -pix_fmt yuv420p10le kind.mp4"
+            })
+    void decodesEveryCodecInEveryContainer(String encoding) {
+        bench.ffmpeg(SCROLLING + " -t 1 -g 10 " + encoding);
+        String clip = encoding.substring(encoding.lastIndexOf(' ') + 1);
+        for (int number : List.of(13, 19, 24)) {
+            assertThat(preview(clip, "'max_side': 240, 'at_ms': " + (number * 40 + 39)))
+                    .isEqualTo(number * 40L);
+            bench.djpeg("out.jpg").assertLooksLike(frame(clip, number, "240:160"));
+        }
+    }
+
+    /** Frame N appears at 4 N² ms, and B-frames put the packets' own durations on the wrong frames. */
+    @ParameterizedTest
+    @ValueSource(strings = {"slowing.mp4", "slowing.mkv"})
+    void followsAFrameRateThatVaries(String clip) {
+        bench.ffmpeg(SCROLLING + ",settb=1/1000,setpts=4*N*N -vsync passthrough -enc_time_base 1:1000 -frames:v 20"
+                + " -x264-params b-adapt=0:scenecut=0 " + clip);
+        for (int number : List.of(9, 10, 11, 12)) {
+            long appears = 4L * number * number;
+            assertThat(preview(clip, "'max_side': 240, 'at_ms': " + (appears + 8L * number + 3)))
+                    .isEqualTo(appears);
+            bench.djpeg("out.jpg").assertLooksLike(frame(clip, number, "240:160"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "790, 0", "810, 1600", "1600, 1600", "2390, 1600", "3000, 3200", "3990, 3200"})
+    void givesTheNearestKeyframeIfAsked(int atMs, int keyframeMs) {
+        bench.ffmpeg("-i clip.mp4 -c copy -an clip.mkv");
+        for (String clip : List.of("clip.mp4", "clip.mkv")) {
+            assertThat(preview(clip, "'max_side': 240, 'keyframe': true, 'at_ms': " + atMs))
+                    .isEqualTo(keyframeMs);
+            bench.djpeg("out.jpg").assertLooksLike(frame(clip, keyframeMs / 40, "240:160"));
+        }
+    }
+
+    /** Without its table of keyframes, an MP4 file says that every frame is one. */
+    @Test
+    void doesNotStartFromAFrameThatOnlyTheContainerCallsAKeyframe() {
+        bench.ffmpeg(SCROLLING + " -t 1 -g 10 " + X265 + " honest.mp4");
+        bench.derive(
+                "honest.mp4",
+                "lying.mp4",
+                file -> ByteBuffer.wrap(file)
+                        .put(lastIndexOf(file, "stss"), "free".getBytes(StandardCharsets.ISO_8859_1))
+                        .array());
+        assertThat(preview("lying.mp4", "'max_side': 240, 'at_ms': 600")).isEqualTo(600);
+        bench.djpeg("out.jpg").assertLooksLike(frame("honest.mp4", 15, "240:160"));
+    }
+
+    /** The scene's white is put at 203 nits. Below half of that, the result must be the scene again. */
+    @ParameterizedTest
+    @CsvSource({"smpte2084, bt2020", "arib-std-b67, bt2020", "bt709, bt2020", "bt709, smpte432"})
+    void hdrAndWideGamutsComeOutInTheColoursOfTheScene(String transfer, String primaries) {
+        bench.ffmpeg("-i scene.jpg -vf format=gbrp,colorchannelmixer=rr=0.72:gg=0.72:bb=0.72 dim.png");
+        bench.ffmpeg("-i dim.png -vf zscale=tin=bt709:pin=bt709:t=%s:p=%s:m=2020_ncl:r=tv:npl=203,format=yuv420p10le "
+                        .formatted(transfer, primaries)
+                + X265 + " -crf 10 wide.mp4");
+        preview("wide.mp4", "'max_side': 120");
+        Pixels scene = bench.render("-i dim.png -vf scale=120:80");
+        double unconverted = bench.render("-i wide.mp4 -vf scale=120:80").likenessDb(scene);
+        assertThat(bench.djpeg("out.jpg").likenessDb(scene)).isGreaterThan(30);
+        assertThat(unconverted).isLessThan(bench.djpeg("out.jpg").likenessDb(scene) + 4);
+    }
+
+    @Test
+    void highlightsBeyondWhiteStayApart() {
+        var brightness = new ArrayList<Integer>();
+        // In PQ these are about 200, 400 and 1,000 nits.
+        for (int luma : List.of(573, 636, 723)) {
+            bench.ffmpeg("-f lavfi -i color=s=64x64,format=yuv420p10le,lutyuv=y=" + luma + " -frames:v 1 " + X265
+                    + " -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc bright.mp4");
+            preview("bright.mp4", "'max_side': 16");
+            brightness.add(bench.djpeg("out.jpg").samples().max().orElseThrow());
+        }
+        assertThat(brightness).isSorted().doesNotHaveDuplicates().allMatch(value -> value > 220);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "-i clip.mp4 -metadata:s:v rotate=90, 160:240",
@@ -95,12 +191,72 @@ class PreviewTest {
     }
 
     @Test
-    void settlesForAnEarlierFrameThatItNamesWhenTheKeyframeIsTooFarBack(@TempDir Path folder) {
+    void reachesAFrameThatIsHundredsOfFramesFromItsKeyframe(@TempDir Path folder) {
         var far = new Workbench(folder);
-        far.ffmpeg("-f lavfi -i color=s=1920x1080:r=25 -t 12 -g 1000 -preset ultrafast far.mp4");
-        var result = far.runLikeNative("preview", "'source': 'b/far.mp4', 'max_side': 240, 'at_ms': 11000", "out.jpg")
+        far.ffmpeg("-f lavfi -i color=s=1280x720:r=25 -t 10 -g 1000 -preset ultrafast far.mp4");
+        var result = far.runLikeNative("preview", "'source': 'b/far.mp4', 'max_side': 240, 'at_ms': 9000", "out.jpg")
                 .result();
-        assertThat(result.path("at_ms").asLong()).isBetween(1000L, 10_000L);
+        assertThat(result.path("at_ms").asLong()).isEqualTo(9000);
+    }
+
+    @Test
+    void aFrameThatCouldNeverBeReachedFailsAtOnce(@TempDir Path folder) {
+        var far = new Workbench(folder);
+        far.ffmpeg("-f lavfi -i color=s=16x16:r=1000 -t 21 -g 100000 -preset ultrafast far.mp4");
+        String arguments = "'source': 'b/far.mp4', 'output': 'b/out', 'max_side': 240, 'at_ms': 20500";
+        far.run("preview", arguments).assertFailedWithoutWriting("too_large", "keyframe");
+        assertThat(far.run("preview", arguments + ", 'keyframe': true")
+                        .result()
+                        .path("at_ms")
+                        .asLong())
+                .isZero();
+    }
+
+    /** Ten frames a second of twenty-five, across a keyframe. The second excerpt is cut short by the clip's end. */
+    @ParameterizedTest
+    @CsvSource({"1200, 1000, 10", "3500, 500, 5"})
+    void aMovingPreviewShowsTheExcerptAtItsOwnSpeed(int atMs, int lengthMs, int frames) {
+        String options = "'source': 'b/clip.mp4', 'max_side': 240, 'length_ms': 1000, 'fps': 10, 'at_ms': " + atMs;
+        var result = bench.runLikeNative("preview", options, "moving.webp").result();
+        assertThat(result.path("frames").asInt()).isEqualTo(frames);
+        assertThat(bench.shell("webpinfo moving.webp | awk '/Duration:/ {n++; ms += $2} END {print n, ms}'"))
+                .isEqualTo(frames + " " + lengthMs);
+        bench.shell("convert moving.webp -coalesce page-%d.png");
+        for (int i : List.of(0, 1, frames / 2, frames - 1)) {
+            bench.render("-i page-" + i + ".png").assertLooksLike(frame("clip.mp4", (atMs + 100L * i) / 40, "240:160"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"still.png, png", "still.webp, webp", "still, mjpeg"})
+    void aStillHasTheFormatThatItsNameSays(String output, String codec) {
+        bench.run("preview", "'source': 'b/clip.mp4', 'max_side': 240, 'output': 'b/" + output + "'")
+                .result();
+        assertThat(bench.ffprobe(output, "stream=codec_name")).isEqualTo(codec);
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '`', delimiter = '|', textBlock = """
+            'output': 'b/never.avif'                     | avif
+            'output': 'b/never.jpg', 'length_ms': 1000   | webp
+            'output': 'b/never.mp4', 'length_ms': 1000   | webp
+            'output': 'b/never.webp', 'length_ms': 10001 | length_ms
+            'output': 'b/never.webp', 'fps': 10          | length_ms
+            'output': 'b/never.jpg', 'keyframe': 1       | keyframe
+            """)
+    void whatCannotBeHonouredIsRefused(String options, String named) {
+        bench.run("preview", "'source': 'b/clip.mp4', 'max_side': 240, " + options)
+                .assertFailedWithoutWriting("bad_arguments", named);
+    }
+
+    @Test
+    void littleTravelsToTheFirstRead() {
+        var ran = bench.run("preview", "'source': 'b/clip.mp4', 'output': 'b/out', 'max_side': 240");
+        assertThat(ran.continuationBytes().subList(0, 2)).allMatch(bytes -> bytes < 32 << 10);
+    }
+
+    private static int lastIndexOf(byte[] file, String text) {
+        return new String(file, StandardCharsets.ISO_8859_1).lastIndexOf(text);
     }
 
     private static Workbench.Ran attempt(String source, long atMs) {
@@ -120,23 +276,49 @@ class PreviewTest {
         attempt("garbled", 1500).assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {X265 + " -movflags +faststart whole.mp4", "-c:v libvpx-vp9 -cpu-used 8 whole.webm"})
+    void damageInTheNewerFormatsFails(String encoding) {
+        bench.ffmpeg(SCROLLING + " -t 2 " + encoding);
+        String clip = encoding.substring(encoding.lastIndexOf(' ') + 1);
+        bench.derive(clip, "cut", Forgery::firstHalf);
+        attempt("cut", 1900).assertFailedWithoutWriting("bad_media", "b/cut", "truncated");
+        bench.derive(clip, "garbled", file -> Forgery.garbled(file, 0.7));
+        attempt("garbled", 1900).assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
+    }
+
     @Test
-    void whatIsNoH264ClipFails() {
+    void whatIsNoSupportedClipFails() {
         bench.ffmpeg("-i scene.jpg -c:v mpeg4 other.mp4");
         attempt("missing", 0).assertFailedWithoutWriting("not_found", "b/missing");
         attempt("scene.jpg", 0).assertFailedWithoutWriting("bad_media", "b/scene.jpg");
-        attempt("other.mp4", 0).assertFailedWithoutWriting("bad_media", "no H.264 track");
+        attempt("other.mp4", 0).assertFailedWithoutWriting("bad_media", "no decoder", "mpeg4");
+        bench.ffmpeg("-i clip.mp4 -vn -c copy sound.m4a");
+        attempt("sound.m4a", 0).assertFailedWithoutWriting("bad_media", "no video track");
     }
 
     @Test
     void aClipThatClaimsTooManyPixelsFails() {
         bench.derive("clip.mp4", "bomb", file -> {
-            int description = new String(file, StandardCharsets.ISO_8859_1).lastIndexOf("avc1");
+            int description = lastIndexOf(file, "avc1");
             return ByteBuffer.wrap(file)
                     .putInt(description + 28, 60_000 << 16 | 60_000)
                     .array();
         });
         attempt("bomb", 0).assertFailedWithoutWriting("too_large", "60000 x 60000 pixels");
+    }
+
+    /** The container's header says 480 x 320, and the first frame's own says 16,384 on each side. */
+    @Test
+    void aStreamThatIsLargerThanItsContainerSaysFails() {
+        bench.ffmpeg("-i scene.jpg -pix_fmt yuv420p -c:v libvpx-vp9 -cpu-used 8 small.webm");
+        bench.derive("small.webm", "bomb", file -> {
+            int syncCode = lastIndexOf(file, "I\u0083B");
+            var bytes = ByteBuffer.wrap(file);
+            long colours = bytes.getLong(syncCode + 3) & 0xF000_0000_0FFF_FFFFL;
+            return bytes.putLong(syncCode + 3, colours | 0x3FFF_3FFFL << 28).array();
+        });
+        attempt("bomb", 0).assertFailedWithoutWriting("too_large", "b/bomb");
     }
 
     @Test

@@ -92,6 +92,76 @@ class TranscodeTest {
         }
     }
 
+    /** The first excerpt is reached by decoding, and the second by seeking. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-c:a libmp3lame -q:a 2 in.mp3",
+                "-c:a libmp3lame -write_xing 0 in.mp3",
+                "-c:a aac in.m4a",
+                "-c:a aac in.aac",
+                "-c:a libvorbis in.ogg",
+                "-c:a libopus in.opus",
+                "-c:a alac in.m4a",
+                "-c:a pcm_mulaw in.wav",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a aac in.mov",
+                "-f lavfi -i testsrc=s=64x64:d=8 -c:a aac -g 25 -bf 0 -movflags frag_keyframe+empty_moov in.mp4"
+            })
+    void decodesEveryCompressedFormatFromTheRightSample(String encoding) {
+        bench.ffmpeg("-t 8 -i tune.wav " + encoding);
+        String source = encoding.substring(encoding.lastIndexOf(' ') + 1);
+        for (int startMs : List.of(300, 6500)) {
+            assertThat(transcode(source, "'output': 'b/out.mp3', 'length_ms': 700, 'start_ms': " + startMs))
+                    .isEqualTo(700);
+            // ffmpeg trims by timestamps, which in some formats do not start at zero.
+            bench.ffmpeg("-i " + source + " -vn decoded.wav");
+            assertSoundsLike("out.mp3", "decoded.wav", startMs, 700);
+        }
+        attempt(source, "'start_ms': 9000").assertFailedWithoutWriting("bad_arguments", "start_ms");
+    }
+
+    @Test
+    void aPauseInAClipsSoundIsSilenceAndMovesWhatFollows() {
+        bench.ffmpeg("-t 3 -i tune.wav -af 'asetpts=PTS+gte(T\\,1)/TB' -c:a flac paused.mkv");
+        bench.ffmpeg("-i paused.mkv -af aresample=async=1 filled.wav");
+        assertThat(transcode("paused.mkv", "'output': 'b/out.mp3'")).isCloseTo(4000, within(2L));
+        transcode("paused.mkv", "'output': 'b/out.mp3', 'length_ms': 1900");
+        assertSoundsLike("out.mp3", "filled.wav", 0, 1900);
+    }
+
+    /** Each channel has a tone of its own, so that one that is dropped or misplaced is heard. */
+    @ParameterizedTest
+    @ValueSource(strings = {"six.wav", "six.flac", "six.m4a", "six.ogg", "six.opus"})
+    void mixesSurroundSoundDownToStereo(String source) {
+        String tones = "sin(1400*t)/4|sin(2100*t)/4|sin(3000*t)/4|sin(300*t)/4|sin(4400*t)/4|sin(5500*t)/4";
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=" + tones + ":c=5.1:s=48000:d=1' " + source);
+        assertThat(transcode(source, "'output': 'b/out.mp3', 'length_ms': 800")).isEqualTo(800);
+        bench.ffmpeg("-i " + source + " -ac 2 -c:a pcm_s16le stereo.wav");
+        assertSoundsLike("out.mp3", "stereo.wav", 0, 800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-c:a aac large.mp4", "-c:a libopus large.mkv"})
+    void readsASmallPartOfALargeClip(String encoding, @TempDir Path folder) {
+        var large = new Workbench(folder);
+        large.ffmpeg("-f lavfi -i testsrc2=320x180:r=25,noise=alls=40:allf=t -f lavfi -i sine -t 30 -g 25"
+                + " -preset ultrafast -qp 18 " + encoding);
+        String clip = encoding.substring(encoding.lastIndexOf(' ') + 1);
+        var ran = large.run(
+                "transcode", "'source': 'b/" + clip + "', 'output': 'b/out', 'start_ms': 25000, 'length_ms': 500");
+        assertThat(ran.result().path("length_ms").asLong()).isEqualTo(500);
+        assertThat(ran.bytesRead()).isLessThan(large.file(clip).toFile().length() / 5);
+        assertThat(ran.continuationBytes().subList(0, 2)).allMatch(bytes -> bytes < 32 << 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"whole.mp3", "whole.ogg", "whole.opus", "whole.webm", "whole.m4a"})
+    void damageInACompressedRecordingFails(String source) {
+        bench.ffmpeg("-i tune.wav -t 3 " + source);
+        bench.derive(source, "garbled", file -> Forgery.garbled(file, 0.4));
+        attempt("garbled", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
+    }
+
     @ParameterizedTest
     @CsvSource({"opus, 32", "opus, 160", "mp3, 64", "mp3, 320"})
     void keepsNearTheBitRateAskedFor(String format, int kbitS) {
@@ -114,12 +184,20 @@ class TranscodeTest {
     @Test
     void whatIsNoSoundRecordingFails() {
         bench.derive("tune.flac", "garbled", file -> Forgery.garbled(file, 0.02));
-        bench.ffmpeg("-i tune.wav -t 1 -c:a adpcm_ms adpcm.wav -t 1 -ac 6 surround.wav -t 1 other.ogg");
+        bench.ffmpeg("-i tune.wav -t 1 -c:a adpcm_ms adpcm.wav -t 1 -ar 4000 slow.wav -t 1 other.aiff");
+        bench.ffmpeg("-f lavfi -i testsrc=s=64x64:d=1 silent.mp4");
         attempt("missing", "'start_ms': 0").assertFailedWithoutWriting("not_found", "b/missing");
         attempt("garbled", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
-        attempt("adpcm.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "not PCM");
-        attempt("surround.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "6 channels");
-        attempt("other.ogg", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "not WAV or FLAC");
+        attempt("adpcm.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no decoder", "adpcm_ms");
+        attempt("slow.wav", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "4000 Hz");
+        attempt("other.aiff", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "it is not WAV, FLAC");
+        attempt("silent.mp4", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "no sound track");
+    }
+
+    @Test
+    void anOutputThatIsNamedAsAnotherFormatIsRefused() {
+        bench.run("transcode", "'source': 'b/tune.wav', 'output': 'b/never.wav'")
+                .assertFailedWithoutWriting("bad_arguments", "never.wav");
     }
 
     @ParameterizedTest

@@ -1,0 +1,199 @@
+#include "clip/container.h"
+
+#include <libavutil/avstring.h>
+
+enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
+
+// FFmpeg gives this score to almost any bytes, for the chance that they hold one frame of MP3.
+enum { MEANINGLESS_PROBE_SCORE = 1 };
+
+// The same as in codecs/ffmpeg.mk. The native build links a library that has hundreds more.
+static const char DEMUXERS[] = "mov,matroska,ogg,mp3,aac,flac,wav";
+
+static int on_read(void *source, uint8_t *to, int count) {
+  size_t read = reader_read(source, to, count);
+  return read > 0 ? (int)read : AVERROR_EOF;
+}
+
+static int64_t on_seek(void *context, int64_t offset, int whence) {
+  reader *source = context;
+  if (whence == AVSEEK_SIZE) return source->size;
+  if (whence != SEEK_SET || offset < 0) return AVERROR(EINVAL);
+  return source->position = offset;
+}
+
+void container_fail_corrupt(const container *self, const char *cause) {
+  dw_fail("bad_media", "%s is corrupt or truncated: %s", self->source.key, cause);
+}
+
+void container_check(const container *self, int status) {
+  if (status >= 0) return;
+  if (status == AVERROR(ENOMEM)) dw_fail("memory_limit", "%s needs too much memory", self->source.key);
+  if (status == AVERROR_EOF) reader_fail_truncated(&self->source);
+  if (status == AVERROR_PATCHWELCOME || status == AVERROR(ENOSYS)) {
+    dw_fail("bad_media", "%s is corrupt, or uses a part of its format that is unsupported", self->source.key);
+  }
+  container_fail_corrupt(self, "it breaks the rules of its format");
+}
+
+static void open_demuxer(container *self, const AVInputFormat *format) {
+  self->demuxer = avformat_alloc_context();
+  if (self->demuxer == NULL) container_check(self, AVERROR(ENOMEM));
+  self->demuxer->pb = self->input;
+  container_check(self, avformat_open_input(&self->demuxer, NULL, format, NULL));
+  // These two keep each frame as a packet of its own. The other formats need a parser to find where frames end.
+  if (container_is(self, "mov") || container_is(self, "matroska")) self->demuxer->flags |= AVFMT_FLAG_NOPARSE;
+}
+
+void container_open(container *self, reader source, const char *expected) {
+  *self = (container){.source = source};
+  // The function is most likely to move at its first read, and has least to carry before FFmpeg has started.
+  const uint8_t *first;
+  self->source.position = 0;
+  reader_borrow(&self->source, &first, 1);
+  self->source.position = 0;
+
+  av_log_set_level(AV_LOG_QUIET);
+  self->input = avio_alloc_context(av_malloc(DEMUXER_BUFFER_BYTES), DEMUXER_BUFFER_BYTES, false, &self->source, on_read,
+                                   NULL, on_seek);
+  if (self->input == NULL) container_check(self, AVERROR(ENOMEM));
+  const AVInputFormat *format = NULL;
+  int score = av_probe_input_buffer2(self->input, &format, "", NULL, 0, 0);
+  if (score <= MEANINGLESS_PROBE_SCORE || av_match_list(format->name, DEMUXERS, ',') <= 0) {
+    dw_fail("bad_media", "%s is corrupt or in an unsupported format: it is not %s", source.key, expected);
+  }
+  open_demuxer(self, format);
+}
+
+void container_rewind(container *self) {
+  const AVInputFormat *format = self->demuxer->iformat;
+  unsigned selected = self->track->index;
+  avformat_close_input(&self->demuxer);
+  container_check(self, (int)avio_seek(self->input, 0, SEEK_SET));
+  open_demuxer(self, format);
+  if (selected >= self->demuxer->nb_streams) container_fail_corrupt(self, "its tracks change");
+  container_select(self, self->demuxer->streams[selected]);
+}
+
+void container_close(container *self) {
+  avformat_close_input(&self->demuxer);
+  av_free(self->input->buffer);
+  avio_context_free(&self->input);
+  reader_close(&self->source);
+}
+
+bool container_is(const container *self, const char *demuxer) {
+  return av_match_name(demuxer, self->demuxer->iformat->name);
+}
+
+static bool is_playable(const AVStream *track, enum AVMediaType type) {
+  return track->codecpar->codec_type == type && !(track->disposition & AV_DISPOSITION_ATTACHED_PIC);
+}
+
+AVStream *container_find_track(const container *self, enum AVMediaType type, decoder_finder *find_decoder) {
+  AVStream *best = NULL;
+  int best_rank = -1;
+  for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
+    AVStream *track = self->demuxer->streams[i];
+    enum AVCodecID codec = track->codecpar->codec_id;
+    bool is_decodable = find_decoder == NULL ? codec != AV_CODEC_ID_NONE : find_decoder(codec) != NULL;
+    int rank = 2 * is_decodable + ((track->disposition & AV_DISPOSITION_DEFAULT) != 0);
+    if (is_playable(track, type) && rank > best_rank) {
+      best = track;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+void container_select(container *self, AVStream *track) {
+  self->track = track;
+  for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
+    if (self->demuxer->streams[i] != track) self->demuxer->streams[i]->discard = AVDISCARD_ALL;
+  }
+}
+
+void container_select_decodable(container *self, enum AVMediaType type, decoder_finder *find_decoder) {
+  const char *key = self->source.key, *kind = type == AVMEDIA_TYPE_VIDEO ? "video" : "sound";
+  AVStream *track = container_find_track(self, type, find_decoder);
+  if (track == NULL) dw_fail("bad_media", "%s has no %s track", key, kind);
+  if (find_decoder(track->codecpar->codec_id) == NULL) {
+    dw_fail("bad_media", "%s is unsupported: this build has no decoder for its %s, which is %s", key, kind,
+            track->codecpar->codec_id == AV_CODEC_ID_NONE ? "unknown" : avcodec_get_name(track->codecpar->codec_id));
+  }
+  if (track_side_data(track, AV_PKT_DATA_ENCRYPTION_INIT_INFO) || av_dict_get(track->metadata, "enc_key_id", NULL, 0)) {
+    dw_fail("bad_media", "%s is unsupported: its %s is encrypted", key, kind);
+  }
+  container_select(self, track);
+}
+
+AVCodecContext *container_new_decoder(const container *self, decoder_finder *find_decoder) {
+  const AVCodecParameters *parameters = self->track->codecpar;
+  AVCodecContext *decoder = avcodec_alloc_context3(find_decoder(parameters->codec_id));
+  container_check(self, decoder == NULL ? AVERROR(ENOMEM) : avcodec_parameters_to_context(decoder, parameters));
+  decoder->pkt_timebase = self->track->time_base;
+  decoder->thread_count = 1;
+  return decoder;
+}
+
+bool container_seek(container *self, int64_t time) {
+  // The index of a Matroska clip covers only its video. Seeking by another track would read the file from its start.
+  AVStream *indexed = self->track;
+  if (container_is(self, "matroska") && indexed->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {
+    indexed = container_find_track(self, AVMEDIA_TYPE_VIDEO, NULL) ?: indexed;
+  }
+  enum AVDiscard discard = indexed->discard;
+  indexed->discard = AVDISCARD_DEFAULT;
+  time = av_rescale_q(time, self->track->time_base, indexed->time_base);
+  bool found = av_seek_frame(self->demuxer, indexed->index, time, AVSEEK_FLAG_BACKWARD) >= 0;
+  indexed->discard = discard;
+  if (!found) container_rewind(self);
+  return found;
+}
+
+// The MP4 demuxer reports a plain end of file when its index points past that end.
+static bool index_points_past_end(const container *self) {
+  const AVIndexEntry *last = avformat_index_get_entry(self->track, avformat_index_get_entries_count(self->track) - 1);
+  return last != NULL && last->pos + last->size > self->source.size;
+}
+
+bool container_read(container *self, AVPacket *packet) {
+  bool is_mp4 = container_is(self, "mov");
+  do {
+    av_packet_unref(packet);
+    int status = av_read_frame(self->demuxer, packet);
+    if (status == AVERROR_EOF && !(is_mp4 && index_points_past_end(self))) return false;
+    container_check(self, status);
+  } while (packet->stream_index != self->track->index || packet->size == 0);
+  if (is_mp4 && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
+  return true;
+}
+
+int64_t container_declared_ms(const container *self) {
+  int64_t longest = 0;
+  for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
+    const AVStream *track = self->demuxer->streams[i];
+    if (track->duration > 0 && (is_playable(track, AVMEDIA_TYPE_VIDEO) || is_playable(track, AVMEDIA_TYPE_AUDIO))) {
+      longest = FFMAX(longest, av_rescale_q(track->duration, track->time_base, (AVRational){1, 1000}));
+    }
+  }
+  return longest > 0 || self->demuxer->duration <= 0 ? longest : av_rescale(self->demuxer->duration, 1000, AV_TIME_BASE);
+}
+
+const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type) {
+#if LIBAVFORMAT_VERSION_MAJOR < 61
+  return av_stream_get_side_data(track, type, NULL);
+#else
+  const AVCodecParameters *codec = track->codecpar;
+  const AVPacketSideData *found = av_packet_side_data_get(codec->coded_side_data, codec->nb_coded_side_data, type);
+  return found == NULL ? NULL : found->data;
+#endif
+}
+
+// The matrix shows a stored (x, y) at (m[0] x + m[3] y, m[1] x + m[4] y).
+orientation track_orientation(const AVStream *track) {
+  const int32_t *m = (const int32_t *)track_side_data(track, AV_PKT_DATA_DISPLAYMATRIX);
+  if (m == NULL) return (orientation){0};
+  if (llabs(m[1]) > llabs(m[0])) return (orientation){.mirror_x = m[1] < 0, .mirror_y = m[3] < 0, .transpose = true};
+  return (orientation){.mirror_x = m[0] < 0, .mirror_y = m[4] < 0};
+}

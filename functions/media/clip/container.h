@@ -1,0 +1,64 @@
+// FFmpeg's demuxers on ranged reads, for clips and recordings alike: MP4 and MOV, WebM and Matroska, Ogg, MP3, ADTS,
+// FLAC and WAV. A container reads its index, and then only the part of one track that it is asked for.
+#pragma once
+
+#include <libavcodec/avcodec.h>
+#include <libavformat/avformat.h>
+
+#include "io/reader.h"
+#include "picture/orientation.h"
+
+typedef struct {
+  reader source;
+  AVIOContext *input;
+  AVFormatContext *demuxer;
+  AVStream *track;  // The one that is being read.
+} container;
+
+// The decoder that a function has for a codec, or NULL.
+typedef const AVCodec *decoder_finder(enum AVCodecID codec);
+
+// Takes over the reader. Fails the function if the object is in none of the formats above; `expected` completes the
+// message "it is not ...". The container must stay where it is in memory until it is closed.
+void container_open(container *self, reader source, const char *expected);
+void container_close(container *self);
+
+// Whether it is read by the FFmpeg demuxer of this name, such as "mov" or "matroska".
+bool container_is(const container *self, const char *demuxer);
+
+// The track of this type that a player would choose, or NULL. Cover art does not count as video. Tracks that can be
+// decoded come first, unless `find_decoder` is NULL.
+AVStream *container_find_track(const container *self, enum AVMediaType type, decoder_finder *find_decoder);
+
+// From now on, only this track is read.
+void container_select(container *self, AVStream *track);
+
+// Selects the track that container_find_track chooses, and fails the function if there is none or it has no decoder.
+void container_select_decodable(container *self, enum AVMediaType type, decoder_finder *find_decoder);
+
+// A decoder for the selected track. The caller may change its settings, and then calls avcodec_open2.
+AVCodecContext *container_new_decoder(const container *self, decoder_finder *find_decoder);
+
+// Goes to the last keyframe at or before `time`, which is in the selected track's own unit. Demuxers can be wrong by a
+// few frames in either direction, so look at the time of the packet that comes next. If the time cannot be found, this
+// rewinds and returns false.
+bool container_seek(container *self, int64_t time);
+
+// Goes back to the first packet, by reading the header again. Pointers to tracks are no longer valid afterwards.
+void container_rewind(container *self);
+
+// Reads the selected track's next packet. False at the end.
+bool container_read(container *self, AVPacket *packet);
+
+// How long the header says that the longest track lasts, or 0 if it does not say.
+int64_t container_declared_ms(const container *self);
+
+// A block of the track's side data, or NULL.
+const uint8_t *track_side_data(const AVStream *track, enum AVPacketSideDataType type);
+
+// How a player turns the frames: phones record sideways.
+orientation track_orientation(const AVStream *track);
+
+// Fails the function if `status` is one of FFmpeg's errors.
+void container_check(const container *self, int status);
+_Noreturn void container_fail_corrupt(const container *self, const char *cause);

@@ -1,0 +1,60 @@
+#include "clip/frame_header.h"
+
+// The track's parameters say, in the two low bits of this byte, how long the length before each NAL unit is.
+enum { H264_LENGTH_SIZE_AT = 4, HEVC_LENGTH_SIZE_AT = 21 };
+
+enum { H264_ORDINARY_SLICE = 1, H264_IDR_SLICE = 5, H264_I_SLICE = 2, H264_SLICE_KINDS = 5 };
+enum { HEVC_FIRST_KEYFRAME_SLICE = 16, HEVC_LAST_SLICE = 31 };
+
+static bool is_h264_slice(const uint8_t *unit) {
+  return (unit[0] & 31) == H264_ORDINARY_SLICE || (unit[0] & 31) == H264_IDR_SLICE;
+}
+
+static bool is_hevc_slice(const uint8_t *unit) { return (unit[0] >> 1 & 63) <= HEVC_LAST_SLICE; }
+
+// A packet is a series of NAL units, each after its length. At least two bytes of the result can be read.
+static const uint8_t *first_slice(const AVCodecParameters *track, const AVPacket *packet, int length_size_at,
+                                  bool is_slice(const uint8_t *)) {
+  if (track->extradata_size <= length_size_at || track->extradata[0] != 1) return NULL;
+  int length_bytes = (track->extradata[length_size_at] & 3) + 1;
+  for (int64_t at = 0, length; at + length_bytes + 2 <= packet->size; at += length) {
+    length = 0;
+    for (int i = 0; i < length_bytes; i++) length = length << 8 | packet->data[at++];
+    if (is_slice(packet->data + at)) return packet->data + at;
+  }
+  return NULL;
+}
+
+// A slice starts with two Exp-Golomb numbers: its first macroblock, which for the first slice is a single set bit, and
+// its type, which fits in the rest of that byte.
+static frame_header h264_header(const uint8_t *slice) {
+  if (slice == NULL || slice[1] <= 0x87) return (frame_header){0};
+  int code = slice[1] & 0x7F, zeros = __builtin_clz(code) - 25, type = (code >> (6 - 2 * zeros)) - 1;
+  return (frame_header){.is_predicted = (slice[0] & 31) != H264_IDR_SLICE && type % H264_SLICE_KINDS != H264_I_SLICE};
+}
+
+static frame_header hevc_header(const uint8_t *slice) {
+  if (slice == NULL) return (frame_header){0};
+  return (frame_header){.is_predicted = (slice[0] >> 1 & 63) < HEVC_FIRST_KEYFRAME_SLICE, .temporal_layer = slice[1] & 7};
+}
+
+// From the top bit: marker (2) | profile (2) | one more bit in profile 3 | repeats an earlier frame | is predicted.
+static frame_header vp9_header(uint8_t first) {
+  bool is_profile_3 = (first & 0x30) == 0x30;
+  return (frame_header){.is_predicted = (first << is_profile_3 & 0x0C) != 0};
+}
+
+// From the bottom bit: is predicted | version (3) | is shown.
+static frame_header vp8_header(uint8_t first) {
+  return (frame_header){.is_predicted = first & 1, .is_hidden = !(first & 0x10)};
+}
+
+frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet) {
+  switch (track->codec_id) {
+    case AV_CODEC_ID_H264: return h264_header(first_slice(track, packet, H264_LENGTH_SIZE_AT, is_h264_slice));
+    case AV_CODEC_ID_HEVC: return hevc_header(first_slice(track, packet, HEVC_LENGTH_SIZE_AT, is_hevc_slice));
+    case AV_CODEC_ID_VP8: return vp8_header(packet->data[0]);
+    case AV_CODEC_ID_VP9: return vp9_header(packet->data[0]);
+    default: return (frame_header){0};
+  }
+}

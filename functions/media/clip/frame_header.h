@@ -1,0 +1,16 @@
+// The few facts that we need from the header of a coded frame before it is decoded. Containers also claim to know
+// which frames are keyframes, but some call every frame one, and a decoder that starts at the wrong frame may not notice.
+#pragma once
+
+#include <libavcodec/codec_par.h>
+#include <libavcodec/packet.h>
+#include <stdbool.h>
+
+typedef struct {
+  bool is_predicted;  // From other frames, so that decoding cannot start here.
+  bool is_hidden;     // It is only there for other frames to refer to.
+  int temporal_layer;
+} frame_header;
+
+// What cannot be read is left zero.
+frame_header read_frame_header(const AVCodecParameters *track, const AVPacket *packet);

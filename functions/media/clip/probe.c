@@ -1,0 +1,121 @@
+#include "clip/probe.h"
+
+#include "clip/container.h"
+
+// Enough for a parser to see a few frames of MP3 or ADTS, whose files have no header.
+enum { PARSED_BYTES = 16 << 10 };
+
+// Matroska's header names the kind of document within this many bytes.
+enum { DOCUMENT_TYPE_WITHIN = 64 };
+
+enum { FLAC_STREAM_INFO_BYTES = 34, ADTS_HEADER_BYTES = 7, AAC_FRAME_SAMPLES = 1024, OPUS_RATE = 48000 };
+
+static const AVRational MILLISECOND = {1, 1000};
+
+static const char *format_of(container *file) {
+  if (container_is(file, "mov")) {
+    const AVDictionaryEntry *brand = av_dict_get(file->demuxer->metadata, "major_brand", NULL, 0);
+    return brand == NULL || strncmp(brand->value, "qt", 2) == 0 ? "mov" : "mp4";
+  }
+  if (!container_is(file, "matroska")) return file->demuxer->iformat->name;
+  for (int offset = 0; offset < DOCUMENT_TYPE_WITHIN; offset++) {
+    if (reader_sees(&file->source, offset, "webm")) return "webm";
+  }
+  return "matroska";
+}
+
+static const char *codec_of(const AVStream *track) {
+  enum AVCodecID codec = track->codecpar->codec_id;
+  return avcodec_descriptor_get(codec) == NULL ? "unknown" : avcodec_get_name(codec);
+}
+
+static void describe_video(clip_info *info, const container *file, AVStream *track) {
+  AVRational shape = av_guess_sample_aspect_ratio(file->demuxer, track, NULL);
+  int width = track->codecpar->width, height = track->codecpar->height;
+  if (shape.num > 0) width = FFMIN(INT_MAX, av_rescale(width, shape.num, shape.den));
+  bool is_sideways = track_orientation(track).transpose;
+  info->video_codec = codec_of(track);
+  info->width = is_sideways ? height : width;
+  info->height = is_sideways ? width : height;
+}
+
+// FFmpeg leaves FLAC's stream information to its decoder. From byte 10 it is: rate (20 bits) | channels - 1 (3).
+static void describe_flac(clip_info *info, const AVCodecParameters *track) {
+  if (track->extradata_size < FLAC_STREAM_INFO_BYTES) return;
+  const uint8_t *at = track->extradata + 10;
+  info->sample_rate = at[0] << 12 | at[1] << 4 | at[2] >> 4;
+  info->channels = (at[2] >> 1 & 7) + 1;
+}
+
+// And likewise ADTS's header, which from byte 2 is: profile (2 bits) | rate (4) | unused (1) | channels (3).
+static void describe_adts(clip_info *info, const AVPacket *packet) {
+  static const int RATES[16] = {96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350};
+  static const int CHANNELS[8] = {0, 1, 2, 3, 4, 5, 6, 8};
+  if (packet->size < ADTS_HEADER_BYTES || packet->data[0] != 0xFF) return;
+  info->sample_rate = RATES[packet->data[2] >> 2 & 15];
+  info->channels = CHANNELS[(packet->data[2] & 1) << 2 | packet->data[3] >> 6];
+}
+
+// MP3 and ADTS say what they hold in each frame, and MP3 says how long it is only in an optional tag.
+static void describe_raw_stream(clip_info *info, container *file) {
+  AVPacket *packet = av_packet_alloc();
+  int64_t first_byte = avio_tell(file->input), bytes = 0, samples = 0;
+  bool goes_on;
+  while ((goes_on = container_read(file, packet)) && bytes < PARSED_BYTES) {
+    if (container_is(file, "aac")) {
+      describe_adts(info, packet);
+      samples += AAC_FRAME_SAMPLES;
+    } else {
+      info->sample_rate = file->track->codecpar->sample_rate;
+      info->channels = file->track->codecpar->ch_layout.nb_channels;
+      samples += av_rescale(packet->duration * file->track->time_base.num, info->sample_rate, file->track->time_base.den);
+    }
+    bytes += packet->size;
+  }
+  av_packet_free(&packet);
+  if (info->sample_rate <= 0 || samples <= 0) container_fail_corrupt(file, "it holds no sound");
+  if (info->duration_ms > 0) return;
+  info->duration_ms = av_rescale(goes_on ? file->source.size - first_byte : bytes, samples * 1000, bytes * info->sample_rate);
+  info->duration_is_estimate = goes_on;
+}
+
+// A browser's recorder, or a program that wrote to a pipe, never went back to put the length in the header.
+static int64_t measure_duration_ms(container *file) {
+  AVPacket *packet = av_packet_alloc();
+  int64_t first = INT64_MAX, end = INT64_MIN;
+  while (container_read(file, packet)) {
+    if (packet->pts == AV_NOPTS_VALUE) continue;
+    first = FFMIN(first, packet->pts);
+    end = FFMAX(end, av_sat_add64(packet->pts, packet->duration));
+  }
+  av_packet_free(&packet);
+  return first > end ? 0 : av_rescale_q(av_sat_sub64(end, first), file->track->time_base, MILLISECOND);
+}
+
+clip_info clip_probe(reader source) {
+  container file;
+  container_open(&file, source, "a picture, a clip or a recording");
+  AVStream *video = container_find_track(&file, AVMEDIA_TYPE_VIDEO, NULL);
+  AVStream *sound = container_find_track(&file, AVMEDIA_TYPE_AUDIO, NULL);
+  if (video == NULL && sound == NULL) container_fail_corrupt(&file, "it has neither video nor sound");
+  container_select(&file, video ?: sound);
+
+  clip_info info = {.duration_ms = container_declared_ms(&file)};
+  if (video != NULL) describe_video(&info, &file, video);
+  if (sound != NULL) {
+    info.sound_codec = codec_of(sound);
+    info.sample_rate = sound->codecpar->sample_rate;
+    info.channels = sound->codecpar->ch_layout.nb_channels;
+    // Opus is always decoded at this rate. Its header may name that of the original.
+    if (sound->codecpar->codec_id == AV_CODEC_ID_OPUS) info.sample_rate = OPUS_RATE;
+    if (sound->codecpar->codec_id == AV_CODEC_ID_FLAC) describe_flac(&info, sound->codecpar);
+  }
+  info.format = format_of(&file);
+  if (container_is(&file, "mp3") || container_is(&file, "aac")) {
+    describe_raw_stream(&info, &file);
+  } else if (info.duration_ms == 0) {
+    info.duration_ms = measure_duration_ms(&file);
+  }
+  container_close(&file);
+  return info;
+}

@@ -1,0 +1,99 @@
+// Curves are tables, and each pixel needs only sums, products and square roots. So every build gives the same bytes.
+
+#include "clip/tone_mapping.h"
+
+#include <math.h>
+
+#include "io/memory.h"
+
+enum { RED, GREEN, BLUE, CHANNELS };
+enum { STEPS = 2047 };
+
+static const double WHITE_NITS = 203, USUAL_PEAK_NITS = 1000, PQ_PEAK_NITS = 10000;
+
+// That of BT.1886, which ordinary clips are made for. An HDR clip and its ordinary version then look alike.
+static const double DISPLAY_GAMMA = 2.4;
+
+// Light is measured in diffuse whites. Up to here it is left alone.
+static const float KNEE = 0.5f;
+
+typedef float matrix[CHANNELS][CHANNELS];
+
+// Each turns linear light into that of BT.709, whose primaries are sRGB's.
+static const matrix FROM_BT709 = {{1, 0, 0}, {0, 1, 0}, {0, 0, 1}};
+static const matrix FROM_BT2020 = {{1.6605f, -0.5876f, -0.0728f}, {-0.1246f, 1.1329f, -0.0083f}, {-0.0182f, -0.1006f, 1.1187f}};
+static const matrix FROM_P3 = {{1.2249f, -0.2249f, 0}, {-0.0421f, 1.0421f, 0}, {-0.0196f, -0.0786f, 1.0983f}};
+
+struct tone_mapping {
+  const matrix *to_bt709;
+  bool is_hlg;
+  float compression;          // How fast the curve above the knee flattens. At 0 it is straight.
+  float to_light[STEPS + 1];  // By signal.
+  float hlg_gain[STEPS + 1];  // By the square root of the scene's luminance.
+  uint8_t encode[STEPS + 1];  // By the square root of the light.
+};
+
+static bool is_hdr(enum AVColorTransferCharacteristic transfer) {
+  return transfer == AVCOL_TRC_SMPTE2084 || transfer == AVCOL_TRC_ARIB_STD_B67;
+}
+
+static const matrix *matrix_for(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer) {
+  if (primaries == AVCOL_PRI_BT2020 || (primaries == AVCOL_PRI_UNSPECIFIED && is_hdr(transfer))) return &FROM_BT2020;
+  return primaries == AVCOL_PRI_SMPTE431 || primaries == AVCOL_PRI_SMPTE432 ? &FROM_P3 : &FROM_BT709;
+}
+
+bool needs_tone_mapping(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer) {
+  return is_hdr(transfer) || matrix_for(primaries, transfer) != &FROM_BT709;
+}
+
+// These two curves and their constants are those of ITU-R BT.2100.
+
+static double pq_to_nits(double signal) {
+  double power = pow(signal, 1 / 78.84375);
+  return PQ_PEAK_NITS * pow(fmax(power - 0.8359375, 0) / (18.8515625 - 18.6875 * power), 1 / 0.1593017578125);
+}
+
+static double hlg_to_scene_light(double signal) {
+  return signal <= 0.5 ? signal * signal / 3 : (exp((signal - 0.55991073) / 0.17883277) + 0.28466892) / 12;
+}
+
+tone_mapping *tone_mapping_new(enum AVColorPrimaries primaries, enum AVColorTransferCharacteristic transfer,
+                               double peak_nits) {
+  tone_mapping *self = allocate(1, sizeof *self);
+  self->to_bt709 = matrix_for(primaries, transfer);
+  self->is_hlg = transfer == AVCOL_TRC_ARIB_STD_B67;
+  if (self->is_hlg || !(peak_nits > 0)) peak_nits = USUAL_PEAK_NITS;
+  double peak = is_hdr(transfer) ? fmax(1, fmin(peak_nits, PQ_PEAK_NITS) / WHITE_NITS) : 1;
+  // Above the knee, x becomes x / (1 + compression x). That is as steep as the line below, and takes the peak to 1.
+  self->compression = 1 / (1 - KNEE) - 1 / (peak - KNEE);
+  for (int i = 0; i <= STEPS; i++) {
+    double step = (double)i / STEPS;
+    self->to_light[i] = self->is_hlg       ? hlg_to_scene_light(step)
+                        : is_hdr(transfer) ? pq_to_nits(step) / WHITE_NITS
+                                           : pow(step, DISPLAY_GAMMA);
+    // HLG describes the scene. A display of 1,000 nits raises its luminance to the power of 1.2.
+    self->hlg_gain[i] = self->is_hlg ? peak * pow(step * step, 0.2) : 1;
+    self->encode[i] = lrint(UINT8_MAX * pow(step * step, 1 / DISPLAY_GAMMA));
+  }
+  return self;
+}
+
+static inline float larger(float a, float b) { return a > b ? a : b; }
+static inline int step_of(float fraction) { return (fraction < 1 ? larger(fraction, 0) : 1) * STEPS + 0.5f; }
+
+void tone_mapping_apply(const tone_mapping *self, float *const signals[CHANNELS], int count, uint8_t *pixels) {
+  for (int x = 0; x < count; x++, pixels += CHANNELS) {
+    float r = self->to_light[step_of(signals[RED][x])], g = self->to_light[step_of(signals[GREEN][x])];
+    float b = self->to_light[step_of(signals[BLUE][x])];
+    float gain = self->is_hlg ? self->hlg_gain[step_of(sqrtf(0.2627f * r + 0.6780f * g + 0.0593f * b))] : 1;
+
+    float light[CHANNELS];
+    for (int c = 0; c < CHANNELS; c++) {
+      const float *weights = (*self->to_bt709)[c];
+      light[c] = larger(gain * (weights[RED] * r + weights[GREEN] * g + weights[BLUE] * b), 0);
+    }
+    float brightest = larger(larger(light[RED], light[GREEN]), light[BLUE]), excess = brightest - KNEE;
+    float scale = excess > 0 ? (KNEE + excess / (1 + self->compression * excess)) / brightest : 1;
+    for (int c = 0; c < CHANNELS; c++) pixels[c] = self->encode[step_of(sqrtf(light[c] * scale))];
+  }
+}
