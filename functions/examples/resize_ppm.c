@@ -56,7 +56,7 @@ int main(void) {
   }
   ppm_row(&large, large.height - 1);  // As in the paper, every byte is read.
   free(large.band);
-  dw_write(output, small, to - small);
+  dw_put(output, small, to - small, NULL);
 
   dw_live_state_check(live);
   printf("{\"width\": %d, \"height\": %d}", width, height);

@@ -80,7 +80,7 @@ static int store(const char *key, size_t key_length, const void *bytes, size_t l
   }
   int descriptor = check(open(path, O_WRONLY | O_CREAT | flags, 0666));
   for (size_t done = 0; done < length;) done += check(write(descriptor, (const char *)bytes + done, length - done));
-  dw_host_describe(descriptor, info);
+  if (info != NULL) dw_host_describe(descriptor, info);
   return check(close(descriptor));
 }
 

@@ -190,6 +190,19 @@ static inline dw_info dw_write_typed(const char *key, const void *bytes, size_t 
   return written;
 }
 
+/*
+ * The cheapest way to write a result. It tells the function nothing, so the platform can save the object and end the
+ * invocation in one commit. The write is saved before any later effect, and before the client hears the outcome.
+ * `content_type` may be NULL.
+ */
+static inline void dw_put(const char *key, const void *bytes, size_t length, const char *content_type) {
+  if (content_type == NULL) {
+    dw_host_write(key, strlen(key), bytes, length, DW_ALWAYS, NULL);
+  } else {
+    dw_host_write_typed(key, strlen(key), bytes, length, DW_ALWAYS, NULL, content_type, strlen(content_type));
+  }
+}
+
 /* Creates the object if it is missing. */
 static inline dw_info dw_append(const char *key, const void *bytes, size_t length) {
   dw_info written;

@@ -36,7 +36,7 @@ int main(void) {
 
   char digits[sizeof "01234567"];
   snprintf(digits, sizeof digits, "%08x", checksum(source, offset, length));
-  if (output != NULL) dw_write_typed(output, digits, strlen(digits), "text/plain");
+  if (output != NULL) dw_put(output, digits, strlen(digits), "text/plain");
 
   dw_live_state_check(live);
   fputs(digits, stdout);

@@ -22,5 +22,5 @@ const char *content_type_of(const buffer *encoded) {
 }
 
 void save_media(const char *key, const buffer *encoded) {
-  dw_write_typed(key, encoded->bytes, encoded->length, content_type_of(encoded));
+  dw_put(key, encoded->bytes, encoded->length, content_type_of(encoded));
 }

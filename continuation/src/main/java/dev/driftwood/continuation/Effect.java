@@ -55,10 +55,19 @@ public sealed interface Effect {
         ByteString bytes();
     }
 
-    /** @param contentType the media type that readers are told, or empty to have the key's extension decide */
-    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType) implements Mutation {
+    /**
+     * @param contentType the media type that readers are told, or empty to have the key's extension decide
+     * @param isBlind whether the function will learn nothing from the answer but that the write was saved. It has no
+     *     condition, its version is not returned, and no open file is pinned to it. So any {@link Answer.Written} will do
+     */
+    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind)
+            implements Mutation {
+        public Write {
+            assert !isBlind || condition instanceof Condition.Always : "a condition's result is always seen";
+        }
+
         public Write(String key, ByteString bytes, Condition condition) {
-            this(key, bytes, condition, Optional.empty());
+            this(key, bytes, condition, Optional.empty(), false);
         }
     }
 

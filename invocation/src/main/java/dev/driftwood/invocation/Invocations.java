@@ -13,6 +13,7 @@ import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
@@ -29,7 +30,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /** The way in for clients: admits an invocation, starts it here, has its home accept it, and waits for its end. */
 public final class Invocations {
@@ -50,13 +50,12 @@ public final class Invocations {
     /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
     private static final int LAGS_IN_PATIENCE = 8;
 
-    private static final int MAX_ID_DRAWS = 16;
-
     private final NodeId self;
     private final Functions functions;
     private final Homes homes;
     private final ShardCircuitBreaker breaker;
     private final BlockedSends blockedSends;
+    private final NewIds newIds;
     private final Host host;
     private final Claims claims;
     private final Endings endings;
@@ -78,24 +77,20 @@ public final class Invocations {
         this.homes = homes;
         this.breaker = breaker;
         blockedSends = new BlockedSends(breaker);
+        newIds = new NewIds(breaker);
         this.host = host;
         this.claims = claims;
         this.endings = endings;
         this.memory = memory;
     }
 
-    /** An id for a client that names none. After the client's prefix, it has a home that is not known to be down. */
-    public String newId(String prefix) {
-        String id = UUID.randomUUID().toString();
-        for (int draw = 1; draw < MAX_ID_DRAWS && breaker.isOpen(KeyHash.of(prefix + id)); draw++) {
-            id = UUID.randomUUID().toString();
-        }
-        return id;
+    public NewIds newIds() {
+        return newIds;
     }
 
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
-        KeyHash home = KeyHash.of(request.id());
+        KeyHash home = InvocationIds.homeOf(request.id());
         if (breaker.isOpen(home)) {
             return new InvocationReply.Refused(
                     Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
@@ -165,6 +160,10 @@ public final class Invocations {
             Entry entry = await(verdict, waiter, Deadline.after(wait));
             if (verdict.getGranted()) {
                 headStarts.sawNew();
+                if (verdict.getEntry().hasEnding()) {
+                    // No announcement follows an ending that came with the acceptance.
+                    host.learnFrom(entry);
+                }
             } else {
                 headStarts.sawRepeat(Duration.ofNanos(entry.getEnding().getCpuMicros() * 1000));
             }
@@ -210,7 +209,7 @@ public final class Invocations {
     private Entry askHome(Entry known) {
         try {
             String id = known.getRequest().getId();
-            return !breaker.isOpen(KeyHash.of(id)) && host.admitQuestion()
+            return !breaker.isOpen(InvocationIds.homeOf(id)) && host.admitQuestion()
                     ? homes.find(id).orElse(known)
                     : known;
         } catch (HomeUnreachable _) {

@@ -5,6 +5,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
@@ -29,6 +30,11 @@ public interface ObjectCalls {
      * @param mark the sequence below which all of the writer's writes are settled, so that the shard may forget them
      */
     WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline);
+
+    boolean bucketExists(String bucket, Deadline deadline);
+
+    /** Changes no object. Returns nothing if the bucket takes no writes. */
+    Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline);
 
     /** Returns the result of the write {@code id} to {@code name}. If it has none yet, bars it for ever. */
     WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline);

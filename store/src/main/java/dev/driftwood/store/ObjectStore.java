@@ -61,6 +61,7 @@ public interface ObjectStore extends ObjectCalls {
     boolean createBucket(String bucket, Deadline deadline);
 
     /** Answered from this node's copy of the catalog, for a bucket that exists. */
+    @Override
     boolean bucketExists(String bucket, Deadline deadline);
 
     BucketRemoval deleteBucket(String bucket, Deadline deadline);

@@ -19,6 +19,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
@@ -136,6 +137,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
         return writer.write(mutation, id, mark, deadline);
+    }
+
+    @Override
+    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
+        return writer.prepare(put, deadline);
     }
 
     @Override

@@ -84,6 +84,9 @@ final class BenchOptions {
     @Option(names = "--mix", paramLabel = "T,P,A,S", description = "Thumbnails, previews, transcodes and sheets.")
     String weights = "70,10,10,10";
 
+    @Option(names = "--plain-keys", description = "Do not route the invocations' ids to their outputs.")
+    boolean plainKeys;
+
     @Option(names = "--live-state-kib", paramLabel = "MIN,MAX", description = "Default: 16,256.")
     String liveStateKib = "16,256";
 
@@ -111,6 +114,7 @@ final class BenchOptions {
         return new Plan(
                 new CorpusSpec(seed, requireNonNullElse(objects, scale.objects()), medianSize.bytes(), sigma),
                 new MixSpec(mix.get(0), mix.get(1), mix.get(2), mix.get(3), zipf, live.get(0), live.get(1)),
+                plainKeys,
                 cachePercent / 100,
                 new Plan.Timing(
                         Duration.ofSeconds(requireNonNullElse(warmUpSeconds, scale.warmUpSeconds())),

@@ -5,7 +5,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.NoReplyException;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +32,8 @@ public final class InvokeCommand implements Runnable {
     String arguments = "{}";
 
     @Option(names = "--key", paramLabel = "ID", description = "Names the invocation, so that a resend runs it once.")
-    String id = UUID.randomUUID().toString();
+    @Nullable
+    String key;
 
     @Option(names = "--async", description = "Return once it is accepted, and print its id.")
     boolean async;
@@ -46,8 +47,11 @@ public final class InvokeCommand implements Runnable {
     @Mixin
     Connection connection;
 
+    private String id = "";
+
     @Override
     public void run() {
+        id = key == null ? DriftwoodClient.newId(arguments) : key;
         InvocationReply reply = send(connection.client());
         output.print(reply.json(), () -> tell(reply));
         if (!reply.succeeded() && !(async && reply.state().equals("pending"))) {

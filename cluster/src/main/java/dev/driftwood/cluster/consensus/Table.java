@@ -7,4 +7,7 @@ public interface Table extends TableView {
     void put(ByteString key, ByteString value);
 
     void delete(ByteString key);
+
+    /** Another machine's keys in the same group, for a command that has to change both in one atomic step. */
+    Table of(MachineId machine);
 }

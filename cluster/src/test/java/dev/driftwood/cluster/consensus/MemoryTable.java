@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -11,11 +12,13 @@ import java.util.stream.Stream;
 public final class MemoryTable implements Table {
     private final NavigableMap<ByteString, ByteString> entries =
             new ConcurrentSkipListMap<>(ByteString.unsignedLexicographicalComparator());
+    private final Map<MachineId, MemoryTable> others = new HashMap<>();
 
     /** An independent table with the same entries, as a snapshot would give. */
     public MemoryTable copy() {
         var copy = new MemoryTable();
         copy.entries.putAll(entries);
+        others.forEach((machine, table) -> copy.others.put(machine, table.copy()));
         return copy;
     }
 
@@ -46,6 +49,11 @@ public final class MemoryTable implements Table {
     @Override
     public void delete(ByteString key) {
         entries.remove(key);
+    }
+
+    @Override
+    public MemoryTable of(MachineId machine) {
+        return others.computeIfAbsent(machine, _ -> new MemoryTable());
     }
 
     private Stream<Entry> between(ByteString from, ByteString to) {

@@ -95,7 +95,9 @@ final class DescriptorCalls {
     static long close(Environment environment, Arguments call) {
         int result = Errno.SUCCESS;
         try {
-            save(environment, call.i32(0));
+            if (environment.descriptors.get(call.i32(0)) instanceof OpenFile file) {
+                file.syncBeforeClosing(environment);
+            }
         } catch (Errno.Raised unsaved) {
             result = unsaved.errno();
         }

@@ -106,7 +106,7 @@ public final class Environment {
     public Outcome succeed() {
         for (OpenFile file : descriptors.files()) {
             try {
-                file.sync(this);
+                file.syncBeforeClosing(this);
             } catch (Errno.Raised _) {
                 throw new Failure(Failed.REJECTED, file.pin().key() + " was created by someone else meanwhile");
             }
@@ -131,11 +131,13 @@ public final class Environment {
 
     /** A function reads its own writes: every descriptor on the key moves to the new version. */
     void repin(String key, Answer.Written written) {
-        for (OpenFile file : descriptors.files()) {
-            if (file.pin().key().equals(key)) {
-                file.repin(new Pin(key, written.version(), written.size()));
-            }
-        }
+        filesOn(key).forEach(file -> file.repin(new Pin(key, written.version(), written.size())));
+    }
+
+    List<OpenFile> filesOn(String key) {
+        return descriptors.files().stream()
+                .filter(file -> file.pin().key().equals(key))
+                .toList();
     }
 
     void print(MemorySegment bytes) {

@@ -8,6 +8,7 @@ import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.wire.FileState;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An object opened as a file. It reads a pinned version until it is first written, and from then on a draft, which
@@ -138,10 +139,19 @@ final class OpenFile implements Descriptor {
     }
 
     void sync(Environment environment) {
+        save(environment, false);
+    }
+
+    /** The function cannot learn which version this makes, unless it has the object open another time. */
+    void syncBeforeClosing(Environment environment) {
+        save(environment, environment.filesOn(pin.key()).size() == 1);
+    }
+
+    private void save(Environment environment, boolean isBlind) {
         if (!dirty) {
             return;
         }
-        Answer answer = environment.effects.mutate(draft.size(), () -> mutation(draft.copy()));
+        Answer answer = environment.effects.mutate(draft.size(), () -> mutation(draft.copy(), isBlind));
         dirty = false;
         if (answer instanceof Answer.Written written) {
             exclusive = false;
@@ -157,13 +167,13 @@ final class OpenFile implements Descriptor {
         drafted = false;
     }
 
-    private Effect.Mutation mutation(ByteString bytes) {
+    private Effect.Mutation mutation(ByteString bytes, boolean isBlind) {
         if (exclusive) {
             return new Effect.Write(pin.key(), bytes, new Condition.IfAbsent());
         }
         return appending
                 ? new Effect.Append(pin.key(), bytes)
-                : new Effect.Write(pin.key(), bytes, new Condition.Always());
+                : new Effect.Write(pin.key(), bytes, new Condition.Always(), Optional.empty(), isBlind);
     }
 
     /** All drafts together count against the limit on bytes written, so that they are bounded before they are saved. */

@@ -26,6 +26,9 @@ final class SdkCalls {
     static final int MAX_KEY_BYTES = 1100;
     static final int MAX_LIST = 1000;
 
+    /** In place of an address for the result of a write, from a caller that does not want it. */
+    private static final long NOWHERE = 0;
+
     private static final int INFO_BYTES = 16;
     private static final int ENTRY_BYTES = INFO_BYTES + MAX_KEY_BYTES + 4;
     private static final int MAX_CODE_BYTES = 64;
@@ -121,22 +124,31 @@ final class SdkCalls {
     }
 
     static long write(Environment environment, Arguments call) {
-        Condition condition = condition(call.i64(4));
-        return mutate(environment, call, call.u32(5), (key, bytes) -> new Effect.Write(key, bytes, condition));
+        return write(environment, call, Optional.empty());
     }
 
     static long writeTyped(Environment environment, Arguments call) {
-        Condition condition = condition(call.i64(4));
         String type = environment.memory.text(call.u32(6), call.u32(7), MAX_CONTENT_TYPE_BYTES);
         if (call.u32(7) > MAX_CONTENT_TYPE_BYTES || !CONTENT_TYPE.matcher(type).matches()) {
             throw GuestMemory.misuse("a content type that is not TYPE/SUBTYPE in at most " + MAX_CONTENT_TYPE_BYTES
                     + " characters of printable ASCII");
         }
+        return write(environment, call, Optional.of(type));
+    }
+
+    private static long write(Environment environment, Arguments call, Optional<String> type) {
+        Condition condition = condition(call.i64(4));
+        boolean isUnseen = call.u32(5) == NOWHERE && condition instanceof Condition.Always;
         return mutate(
                 environment,
                 call,
                 call.u32(5),
-                (key, bytes) -> new Effect.Write(key, bytes, condition, Optional.of(type)));
+                (key, bytes) -> new Effect.Write(
+                        key,
+                        bytes,
+                        condition,
+                        type,
+                        isUnseen && environment.filesOn(key).isEmpty()));
     }
 
     static long append(Environment environment, Arguments call) {
@@ -172,7 +184,7 @@ final class SdkCalls {
                 bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
         if (answer instanceof Answer.Written written) {
             environment.repin(key, written);
-            return putInfo(info, 0, written.version(), written.size());
+            return infoAddress == NOWHERE ? DONE : putInfo(info, 0, written.version(), written.size());
         }
         return CONDITION_FAILED;
     }

@@ -35,7 +35,7 @@ public final class LocalObjects {
                 new Answer.Bytes(MemorySegment.ofArray(bytesOf(read.version())).asSlice(read.offset(), read.length()));
             case Effect.Refetch(var read) -> answer(read);
             case Effect.List list -> list(list);
-            case Effect.Write(var key, var bytes, var condition, var _) ->
+            case Effect.Write(var key, var bytes, var condition, var _, var _) ->
                 holds(key, condition) ? put(key, bytes.toByteArray()) : new Answer.ConditionFailed();
             case Effect.Append(var key, var bytes) -> {
                 byte[] before = get(key).orElse(new byte[0]);

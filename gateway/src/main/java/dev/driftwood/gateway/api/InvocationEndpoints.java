@@ -60,15 +60,17 @@ public final class InvocationEndpoints {
     }
 
     private Response invoke(Endpoint.Call call) throws IOException {
-        String id = call.request()
-                .header("Idempotency-Key")
-                .orElseGet(() -> invocations.newId(call.caller().invocationPrefix()));
-        if (!ID.matcher(id).matches()) {
+        String id = call.request().header("Idempotency-Key").orElse(null);
+        if (id != null && !ID.matcher(id).matches()) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "An Idempotency-Key is 1 to " + InvocationRequest.MAX_ID_LENGTH + " printable ASCII characters.");
         }
         try {
-            return accepted(id, send(call, id, arguments(call), patience(call.request())));
+            String arguments = arguments(call);
+            if (id == null) {
+                id = invocations.newIds().next(call.caller().invocationPrefix(), Json.outputOf(arguments));
+            }
+            return accepted(id, send(call, id, arguments, patience(call.request())));
         } catch (RequestFailure failure) {
             return withoutRecord(id, failure);
         }

@@ -70,6 +70,15 @@ public final class Json {
         }
     }
 
+    /** The object that well-formed arguments name as their {@code output}, which by convention is written last. */
+    static Optional<String> outputOf(String arguments) {
+        try {
+            return Optional.ofNullable(MAPPER.readTree(arguments).path("output").textValue());
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("the arguments were not checked", e);
+        }
+    }
+
     /** The text of a body that is exactly one JSON value in UTF-8. */
     static String wellFormed(byte[] body) throws RequestFailure {
         try {

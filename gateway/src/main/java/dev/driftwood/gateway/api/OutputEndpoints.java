@@ -12,6 +12,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.AcceptedInputs;
 import dev.driftwood.invocation.InvocationRecord;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.store.object.ObjectName;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,8 +77,11 @@ public record OutputEndpoints(
 
     private Response serve(Endpoint.Call call) throws RequestFailure {
         OutputUrl url = OutputUrl.of(call.request().target());
-        String id = "url-" + url.digest();
+        String plainId = "url-" + url.digest();
         String arguments = Json.wellFormed(url.arguments().getBytes(UTF_8));
+        String id = Json.outputOf(arguments)
+                .map(object -> InvocationIds.routed(plainId, object))
+                .orElse(plainId);
         String output = outputOf(invocations.send(call, id, arguments, InvocationEndpoints.MAX_WAIT));
         call.caller().requireRead(output);
         long secondsLeft =

@@ -90,7 +90,9 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: The invocation's id. The same key with the same request joins the same invocation.
+          description: >-
+            The invocation's id. The same key with the same request joins the same invocation. A key that ends in `@` and
+            the first 16 lower-case hex digits of the SHA-256 of its output's `BUCKET/KEY` makes the call cheaper.
           schema: {type: string, pattern: "^[ -~]{1,256}$"}
         - name: Prefer
           in: header

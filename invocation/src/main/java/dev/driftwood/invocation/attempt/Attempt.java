@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Ending;
@@ -33,6 +34,7 @@ public final class Attempt {
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private Optional<String> fallbackReason = Optional.empty();
+    private @Nullable HeldWrite held;
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -73,6 +75,7 @@ public final class Attempt {
     }
 
     public Luggage pack() {
+        assert held == null : "a held write is saved before its function moves";
         Luggage.Builder luggage = journey.pack()
                 .setRequest(request.toBuilder().clearArguments())
                 .setHistory(history.pack())
@@ -129,6 +132,30 @@ public final class Attempt {
             followers.tell(this, leading.setHistory(history.pack().toBuilder().clearMark()), step);
             leading = null;
         }
+    }
+
+    /** Whether this write could share a commit with the outcome. A replay must get the answer that was recorded. */
+    boolean mayRunAheadOf(Effect.Write write) {
+        return write.isBlind()
+                && !history.isReplaying()
+                && history.isWhole()
+                && InvocationIds.isAtHome(id(), write.key());
+    }
+
+    void hold(HeldWrite write) {
+        assert held == null : "a held write is saved before the next effect";
+        held = write;
+    }
+
+    Optional<Effect.Write> heldWrite() {
+        return Optional.ofNullable(held).map(HeldWrite::write);
+    }
+
+    /** The caller must close it. */
+    Optional<HeldWrite> takeHeldWrite() {
+        Optional<HeldWrite> taken = Optional.ofNullable(held);
+        held = null;
+        return taken;
     }
 
     /** Whether it knows its number. Any thread may ask, and any may tell it. */

@@ -9,8 +9,11 @@ import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.placement.Place;
 import dev.driftwood.invocation.placement.Placement;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import java.util.Optional;
@@ -22,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * Runs a function from effect to effect, for as long as it is best run on this node.
  *
  * <p>An attempt is soft state. Whatever goes wrong, it may simply stop: its home notices the silence and starts
- * another. All that it must never do is write before home has granted the intent.
+ * another. All that it must never do is write before home has granted the intent, unless home itself applies the write
+ * together with the outcome ({@link HeldWrite}).
  */
 public record EffectHandler(
         Placement placement, Courier courier, Workers workers, StoreEffects store, Steps steps, Followers followers) {
@@ -43,12 +47,15 @@ public record EffectHandler(
         } catch (Superseded | HomeUnreachable | StoreException e) {
             log.info("An attempt stopped: {}", e.getMessage());
             return Optional.empty();
+        } finally {
+            attempt.takeHeldWrite().ifPresent(HeldWrite::close);
         }
     }
 
     private Optional<Entry> handle(Attempt attempt, Step step) throws Doomed, Superseded, HomeUnreachable {
         while (step instanceof Step.Yielded(Effect effect, Continuation rest)) {
             try (rest) {
+                saveHeldWrite(attempt);
                 while (placement.choose(effect, rest, attempt.journey()) instanceof Place.At(var node)) {
                     if (courier.ship(node, attempt, rest)) {
                         store.missed(effect);
@@ -68,6 +75,14 @@ public record EffectHandler(
     private Step resume(Attempt attempt, Effect effect, Continuation rest) throws Doomed, Superseded, HomeUnreachable {
         History history = attempt.history();
         history.note(effect);
+        Optional<HeldWrite> held = effect instanceof Effect.Write write && attempt.mayRunAheadOf(write)
+                ? store.tryHold(write, Grants.of(attempt.request().getCode()))
+                : Optional.empty();
+        if (held.isPresent()) {
+            attempt.hold(held.get());
+            attempt.journey().resumed(effect, rest, false);
+            return turn(attempt, () -> rest.resume(held.get().assumedAnswer()));
+        }
         boolean pulls = effect instanceof Effect.Read read && store.startPulling(read, attempt.journey());
         try (var scratch = store.scratch()) {
             Answer answer = perform(attempt, effect, scratch);
@@ -143,6 +158,15 @@ public record EffectHandler(
         return history.answer(() -> store.write(mutation, id, history.mark()));
     }
 
+    /** The function did not end after its blind write, or home could not apply that, so it takes the ordinary way. */
+    private void saveHeldWrite(Attempt attempt) throws Doomed, Superseded, HomeUnreachable {
+        try (HeldWrite held = attempt.takeHeldWrite().orElse(null)) {
+            if (held != null && !(writeOnce(attempt, held.write()) instanceof Answer.Written)) {
+                throw new Superseded("its function had run on past a write that was not saved");
+            }
+        }
+    }
+
     private Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, Superseded, HomeUnreachable {
         if (Doomed.ranOutOfCpu(outcome) && attempt.fallbackReason().isPresent()) {
             throw Doomed.slowEngine(attempt.fallbackReason().get());
@@ -154,6 +178,29 @@ public record EffectHandler(
             // The function chose its code, and must not be able to forge a line of the log with it.
             log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
         }
-        return steps.finish(attempt, attempt.ending(outcome));
+        Ending ending = attempt.ending(outcome);
+        if (attempt.heldWrite().isPresent()
+                && finishWith(attempt, ending, attempt.heldWrite().get()) instanceof Steps.Finish.Ended(var entry)) {
+            return entry;
+        }
+        saveHeldWrite(attempt);
+        return steps.finish(attempt, ending, Optional.empty()) instanceof Steps.Finish.Ended(var entry)
+                ? entry
+                : Optional.empty();
+    }
+
+    private Steps.Finish finishWith(Attempt attempt, Ending ending, Effect.Write write)
+            throws Superseded, HomeUnreachable {
+        try (PreparedWrite prepared = store.prepare(write).orElse(null)) {
+            if (prepared == null) {
+                return new Steps.Finish.Denied();
+            }
+            var last = FinalWrite.newBuilder().setKey(write.key()).setPrepared(prepared.command());
+            Steps.Finish finish = steps.finish(attempt, ending, Optional.of(last.build()));
+            if (finish instanceof Steps.Finish.Ended) {
+                prepared.noteCommitted();
+            }
+            return finish;
+        }
     }
 }

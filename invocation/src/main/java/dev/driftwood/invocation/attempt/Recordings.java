@@ -21,7 +21,7 @@ final class Recordings {
             case Effect.Refetch(var read) -> describe(read);
             case Effect.List(var prefix, var after, int limit) ->
                 "list " + limit + " " + prefix.length() + " " + prefix + after;
-            case Effect.Write(var key, var _, var condition, var contentType) ->
+            case Effect.Write(var key, var _, var condition, var contentType, var _) ->
                 contentType
                                 .map(type -> "as " + type.length() + " " + type + " ")
                                 .orElse("") + "write " + describe(condition) + " " + key;

@@ -9,6 +9,7 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Verdict;
@@ -28,13 +29,25 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         attempt.history().learnMark(verdict.getMark());
     }
 
-    /** Returns the ended entry, if its gateway has yet to hear of it. */
-    Optional<Entry> finish(Attempt attempt, Ending ending) throws Superseded, HomeUnreachable {
-        if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setEnding(ending))) {
-            return Optional.empty();
+    /** What came of an attempt's last step. */
+    sealed interface Finish {
+        /** @param toAnnounce the ended entry, if its gateway has yet to hear of it */
+        record Ended(Optional<Entry> toAnnounce) implements Finish {}
+
+        /** Nothing has changed. Home has taken another step, or could not apply the final write. */
+        record Denied() implements Finish {}
+    }
+
+    Finish finish(Attempt attempt, Ending ending, Optional<FinalWrite> write) throws Superseded, HomeUnreachable {
+        FirstStep.Builder first = FirstStep.newBuilder().setEnding(ending);
+        write.ifPresent(first::setFinalWrite);
+        if (!attempt.isAccepted() && claim(attempt, first)) {
+            return new Finish.Ended(Optional.empty());
         }
         History history = attempt.history();
-        return homes.finish(attempt.number(), history.step(), history.previousWriteVersion(), ending);
+        Optional<Entry> ended =
+                homes.finish(attempt.number(), history.step(), history.previousWriteVersion(), ending, write);
+        return ended.isPresent() ? new Finish.Ended(ended) : new Finish.Denied();
     }
 
     Optional<Entry> giveUp(Attempt attempt, Fault fault) throws Superseded, HomeUnreachable {

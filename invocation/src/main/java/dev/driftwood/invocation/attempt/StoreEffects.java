@@ -6,6 +6,7 @@ import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Observation;
@@ -17,6 +18,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -244,6 +246,31 @@ public final class StoreEffects {
         }
     }
 
+    /** Returns nothing if the write may not be saved after all, or there is no memory to hold it. */
+    Optional<HeldWrite> tryHold(Effect.Write write, Grants grants) {
+        if (deny(write, grants).isPresent() || rejectBadName(write.key()).isPresent()) {
+            return Optional.empty();
+        }
+        requireWritable(write.key());
+        return store.bucketExists(ObjectName.parse(write.key()).bucket(), patience(0))
+                ? memory.tryTake((long) Supervisor.HEAP_WEIGHT * write.bytes().size())
+                        .map(lease -> new HeldWrite(write, lease))
+                : Optional.empty();
+    }
+
+    /** Returns nothing if the write has to take the ordinary way, which also finds out why. */
+    Optional<PreparedWrite> prepare(Effect.Write write) {
+        Mutation.Put put = put(write);
+        try {
+            return watched(
+                    put.name(),
+                    true,
+                    () -> store.prepare(put, patience(write.bytes().size())));
+        } catch (StoreException.DiskFull _) {
+            return Optional.empty();
+        }
+    }
+
     private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws Superseded {
         return switch (result) {
             case WriteResult.Written written -> new Answer.Written(written.version(), written.size());
@@ -257,11 +284,15 @@ public final class StoreEffects {
     private static Mutation mutation(Effect.Mutation effect) {
         ObjectName name = ObjectName.parse(effect.key());
         return switch (effect) {
-            case Effect.Write(var _, var bytes, var condition, var contentType) ->
-                new Mutation.Put(name, bytes, metadata(name, contentType), condition(condition));
+            case Effect.Write write -> put(write);
             case Effect.Append(var _, var bytes) -> new Mutation.Append(name, bytes);
             case Effect.Delete(var _, var condition) -> new Mutation.Delete(name, condition(condition));
         };
+    }
+
+    private static Mutation.Put put(Effect.Write write) {
+        ObjectName name = ObjectName.parse(write.key());
+        return new Mutation.Put(name, write.bytes(), metadata(name, write.contentType()), condition(write.condition()));
     }
 
     /** A function that names no content type, as a plain program cannot, gets the one that the name suggests. */

@@ -156,8 +156,8 @@ class Entries {
         /** Lets go of the unfinished entries that a split gave to the other half. Its ended ones just expire here too. */
         void narrow(HashRange range) {
             List<Long> leaving = unfinished()
-                    .filter(entry ->
-                            !range.contains(KeyHash.of(entry.getRequest().getId())))
+                    .filter(entry -> !range.contains(
+                            InvocationIds.homeOf(entry.getRequest().getId())))
                     .map(Entry::getSequence)
                     .toList();
             for (long sequence : leaving) {

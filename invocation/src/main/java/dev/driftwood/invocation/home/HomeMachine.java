@@ -10,12 +10,30 @@ import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.shard.ObjectMachine;
+import java.util.OptionalLong;
 
 /** Runs the {@link Ledger} in each shard's log. A query is an invocation's id, or {@link #MODULES_IN_USE}. */
 public final class HomeMachine implements Machine {
     static final MachineId ID = new MachineId(3);
     /** It is not UTF-8, so it is no invocation's id. */
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
+
+    /** The objects of the same shard. */
+    public interface LocalObjects {
+        /** Returns the version that the write made, or nothing if it changed nothing. */
+        OptionalLong apply(ByteString preparedWrite, Table homes, Context context);
+    }
+
+    private final LocalObjects objects;
+
+    public HomeMachine() {
+        this(ObjectMachine::applyPrepared);
+    }
+
+    public HomeMachine(LocalObjects objects) {
+        this.objects = objects;
+    }
 
     @Override
     public MachineId id() {
@@ -24,7 +42,11 @@ public final class HomeMachine implements Machine {
 
     @Override
     public ByteString apply(ByteString command, Table state, Context context) {
-        return new Ledger(context.group(), Era.of(context.index()), new Entries.Editor(state))
+        return new Ledger(
+                        context.group(),
+                        Era.of(context.index()),
+                        new Entries.Editor(state),
+                        write -> objects.apply(write, state, context))
                 .apply(Entries.parse(Command.parser(), command))
                 .toByteString();
     }

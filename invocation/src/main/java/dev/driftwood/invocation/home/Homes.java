@@ -14,6 +14,7 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.ModulesInUse;
@@ -55,7 +56,8 @@ public final class Homes {
     public Optional<Entry> find(String id) throws HomeUnreachable {
         try {
             ByteString query = ByteString.copyFromUtf8(id);
-            return entryOf(verdict(groups.query(KeyHash.of(id), HomeMachine.ID, query, Deadline.after(PATIENCE))));
+            return entryOf(
+                    verdict(groups.query(InvocationIds.homeOf(id), HomeMachine.ID, query, Deadline.after(PATIENCE))));
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
@@ -99,7 +101,8 @@ public final class Homes {
     public Verdict accept(Request request, FirstStep first) throws HomeUnreachable {
         var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
         try {
-            return commit(KeyHash.of(request.getId()), Command.newBuilder().setAccept(accept));
+            return commit(
+                    InvocationIds.homeOf(request.getId()), Command.newBuilder().setAccept(accept));
         } catch (HomeUnreachable e) {
             if (e.mayApply() || !e.isForLackOfRoom()) {
                 throw e;
@@ -120,14 +123,19 @@ public final class Homes {
         return commit(number, Command.newBuilder().setIntend(intend));
     }
 
-    /** Returns the ended entry, whichever attempt ended it, or nothing if the history has left this attempt behind. */
-    public Optional<Entry> finish(InvocationNumber number, int step, long previousWriteVersion, Ending ending)
+    /**
+     * Returns the ended entry, whichever attempt ended it. It returns nothing if the history has left this attempt behind,
+     * or if the final write could not be applied.
+     */
+    public Optional<Entry> finish(
+            InvocationNumber number, int step, long previousWriteVersion, Ending ending, Optional<FinalWrite> write)
             throws HomeUnreachable {
         var finish = Command.Finish.newBuilder()
                 .setSequence(number.sequence())
                 .setStep(step)
                 .setPreviousWriteVersion(previousWriteVersion)
                 .setEnding(ending);
+        write.ifPresent(finish::setFinalWrite);
         return entryOf(commit(number, Command.newBuilder().setFinish(finish))).filter(Entry::hasEnding);
     }
 

@@ -10,12 +10,13 @@ import dev.driftwood.store.object.WriteId;
 /**
  * Names an accepted invocation for ever. Its id does not, since a client may use an id again once it has expired.
  *
- * @param home the hash of its id, which leads to its entry however the shards split
+ * @param home the hash that its id stands for, which leads to its entry however the shards split
  * @param series the shard that accepted it, between two of that shard's splits
  */
 public record InvocationNumber(KeyHash home, long series, long sequence) {
     public static InvocationNumber of(Entry entry) {
-        return new InvocationNumber(KeyHash.of(entry.getRequest().getId()), entry.getSeries(), entry.getSequence());
+        return new InvocationNumber(
+                InvocationIds.homeOf(entry.getRequest().getId()), entry.getSeries(), entry.getSequence());
     }
 
     public static InvocationNumber of(WireNumber wire) {

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -7,6 +8,7 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
@@ -15,6 +17,8 @@ import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * The rules of an invocation's home shard.
@@ -24,7 +28,8 @@ import java.util.Optional;
  *          \___________\____________\___________ close --> fail   (giving up)
  * </pre>
  *
- * The first step may share its command with the acceptance. It is judged as if it had come right after it.
+ * The first step may share its command with the acceptance. It is judged as if it had come right after it. And the last
+ * write may share its command with the finish, if its object is in this shard. So the common call is one command.
  *
  * <h2>Why each write applies once, and the outcome tells the truth</h2>
  *
@@ -38,6 +43,10 @@ import java.util.Optional;
  *       applies a name once and remembers the result, so every attempt that sends it learns the same result.
  *   <li><b>Only the last intent can be unsettled,</b> because each step carries the result of the write before it.
  *       Finishing is such a step, so a finished invocation has no write in the air.
+ *   <li><b>A final write</b> needs no intent and no name. It applies only in the command that ends the entry, and the entry
+ *       ends only if it applied. That command must be the next step, so no rival has been granted a write in its place, and
+ *       none will be. A repeat finds the entry ended. The function had run on as if the write were saved, but nothing that
+ *       it did since can be seen until then.
  *   <li><b>Closing freezes the history.</b> The last intent is then confirmed or barred at its shard, and only that
  *       result lets the invocation fail. So a failure lists what was applied, and nothing can follow it.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every write below it is settled, so shards forget
@@ -68,7 +77,10 @@ final class Ledger {
     private final Era era;
     private final Entries.Editor entries;
 
-    Ledger(GroupId shard, Era era, Entries.Editor entries) {
+    private final Function<ByteString, OptionalLong> applyWrite;
+
+    Ledger(GroupId shard, Era era, Entries.Editor entries, Function<ByteString, OptionalLong> applyWrite) {
+        this.applyWrite = applyWrite;
         this.era = era;
         this.shard = shard;
         this.entries = entries;
@@ -122,11 +134,12 @@ final class Ledger {
                         .setSequence(entry.getSequence())
                         .setIntent(first.getIntent())
                         .build());
-            case ENDING ->
-                finish(Command.Finish.newBuilder()
+            case ENDING -> {
+                var finish = Command.Finish.newBuilder()
                         .setSequence(entry.getSequence())
-                        .setEnding(first.getEnding())
-                        .build());
+                        .setEnding(first.getEnding());
+                yield finish((first.hasFinalWrite() ? finish.setFinalWrite(first.getFinalWrite()) : finish).build());
+            }
             case BLOCKED, KIND_NOT_SET -> DENIED;
         };
         return verdict(true, step.hasEntry() ? step.getEntry() : entry).toBuilder()
@@ -159,8 +172,26 @@ final class Ledger {
     private Verdict finish(Command.Finish finish) {
         return running(finish.getSequence())
                 .filter(entry -> entry.getIntents() == finish.getStep())
-                .map(entry -> end(entry, finish.getPreviousWriteVersion(), finish.getEnding()))
+                .flatMap(entry -> finalWrites(entry, finish)
+                        .map(last -> end(entry, finish.getPreviousWriteVersion(), last, finish.getEnding())))
                 .orElseGet(() -> show(finish.getSequence()));
+    }
+
+    /** Applies the command's final write, if it has one. Returns nothing if it has one that could not be applied. */
+    private Optional<List<AppliedWrite>> finalWrites(Entry entry, Command.Finish finish) {
+        if (!finish.hasFinalWrite()) {
+            return Optional.of(List.of());
+        }
+        FinalWrite write = finish.getFinalWrite();
+        OptionalLong version = InvocationIds.isAtHome(entry.getRequest().getId(), write.getKey())
+                ? applyWrite.apply(write.getPrepared())
+                : OptionalLong.empty();
+        return version.isEmpty()
+                ? Optional.empty()
+                : Optional.of(List.of(AppliedWrite.newBuilder()
+                        .setKey(write.getKey())
+                        .setVersion(version.getAsLong())
+                        .build()));
     }
 
     private Verdict close(Command.Close close) {
@@ -175,6 +206,7 @@ final class Ledger {
                 .map(entry -> end(
                         entry,
                         fail.getPreviousWriteVersion(),
+                        List.of(),
                         Ending.newBuilder().setFault(entry.getClosing()).build()))
                 .orElseGet(() -> show(fail.getSequence()));
     }
@@ -247,7 +279,7 @@ final class Ledger {
         return Verdict.newBuilder().setGranted(dropped == MAX_EXPIRED_AT_ONCE).build();
     }
 
-    private Verdict end(Entry entry, long lastWriteVersion, Ending ending) {
+    private Verdict end(Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending) {
         Entry.Builder ended = Entry.newBuilder()
                 .setSeries(entry.getSeries())
                 .setSequence(entry.getSequence())
@@ -266,7 +298,7 @@ final class Ledger {
                         .setVersion(version));
             }
         }
-        return verdict(true, entries.end(entry, ended.build()));
+        return verdict(true, entries.end(entry, ended.addAllWrites(finalWrites).build()));
     }
 
     /** The entry, if attempts may still add to its history. */

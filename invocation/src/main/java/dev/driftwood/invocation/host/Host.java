@@ -72,6 +72,10 @@ public final class Host implements Recovery.Runner {
         return admission.admit(request, reuse.covers(request));
     }
 
+    public void learnFrom(Entry ended) {
+        admission.learnFrom(ended);
+    }
+
     public boolean admitQuestion() {
         return admission.admitQuestion();
     }

@@ -15,7 +15,7 @@ class RecordingsTest {
     void writesThatDifferOnlyInTheirContentTypeAreDifferentEffects() {
         Stream<Optional<String>> types = Stream.of(Optional.empty(), Optional.of("a/b"), Optional.of("a/c"));
 
-        assertThat(types.map(type -> new Effect.Write("b/k", ByteString.EMPTY, new Condition.Always(), type)))
+        assertThat(types.map(type -> new Effect.Write("b/k", ByteString.EMPTY, new Condition.Always(), type, false)))
                 .map(Recordings::describe)
                 .doesNotHaveDuplicates();
     }

@@ -22,6 +22,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ClosingTest {
@@ -54,7 +55,7 @@ class ClosingTest {
                 .getEntry();
         assertThat(next.getSequence()).isEqualTo(lost.getSequence());
 
-        assertThat(revived.finish(InvocationNumber.of(lost), 0, 0, Ending.getDefaultInstance()))
+        assertThat(revived.finish(InvocationNumber.of(lost), 0, 0, Ending.getDefaultInstance(), Optional.empty()))
                 .isEmpty();
         assertThat(revived.close(InvocationNumber.of(lost), Fault.getDefaultInstance())
                         .hasEntry())

@@ -13,6 +13,7 @@ import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +22,8 @@ class LedgerTest {
     private static final long PERIODS_KEPT = Retention.DEFAULT.periodsKept();
 
     private final MemoryTable table = new MemoryTable();
-    private final Ledger ledger = new Ledger(new ShardId(1), Era.of(0), new Entries.Editor(table));
+    private final Ledger ledger =
+            new Ledger(new ShardId(1), Era.of(0), new Entries.Editor(table), _ -> OptionalLong.empty());
 
     @Test
     void theMarkWaitsForTheOldestUnfinishedInvocation() {

@@ -38,12 +38,23 @@ final class RunRecord {
     private final Timeline time;
     private final SimulatedStore store;
     private final Map<String, Invocation> invocations = new TreeMap<>();
+    private final Map<String, Invocation> byId = new HashMap<>();
     private final Map<Long, Map<String, Long>> versionsAtSend = new HashMap<>();
     private final List<Long> refusedSeeds = new ArrayList<>();
 
     RunRecord(Timeline time, SimulatedStore store) {
         this.time = time;
         this.store = store;
+    }
+
+    /** Tells apart the invocations that an id has named, before and after it expired. */
+    static String nameOf(Request accepted) {
+        return accepted.getId() + "#" + accepted.getSeed();
+    }
+
+    /** The ids of the invocations that have ended may now name new ones. */
+    void expired() {
+        byId.values().removeIf(invocation -> invocation.ended != null);
     }
 
     void sent(Request request) {
@@ -55,9 +66,12 @@ final class RunRecord {
     }
 
     void committed(Entry entry) {
-        String id = entry.getRequest().getId();
+        String id = nameOf(entry.getRequest());
         Invocation invocation = invocations.computeIfAbsent(
                 id, _ -> new Invocation(time.now(), entry.getRequest().getSeed()));
+        assertThat(byId.computeIfAbsent(entry.getRequest().getId(), _ -> invocation))
+                .as("the id of %s names one invocation", id)
+                .isSameAs(invocation);
         if (invocation.ended != null) {
             assertThat(entry).as("%s has one outcome", id).isEqualTo(invocation.ended);
         } else if (entry.hasEnding()) {
@@ -67,8 +81,8 @@ final class RunRecord {
         }
     }
 
-    boolean hasEnded(String id) {
-        Invocation invocation = invocations.get(id);
+    boolean hasEnded(Request accepted) {
+        Invocation invocation = invocations.get(nameOf(accepted));
         return invocation != null && invocation.ended != null;
     }
 
@@ -87,7 +101,7 @@ final class RunRecord {
     }
 
     private Invocation invocationOf(Entry entry) {
-        return Objects.requireNonNull(invocations.get(entry.getRequest().getId()));
+        return Objects.requireNonNull(invocations.get(nameOf(entry.getRequest())));
     }
 
     /**
@@ -96,6 +110,9 @@ final class RunRecord {
      * @param calmSince for an ended invocation, the last moment at which a majority that it is owed was missing
      */
     List<Entry> check(ToLongFunction<Entry> calmSince) {
+        assertThat(invocations.keySet().containsAll(store.writers()))
+                .as("only accepted sends write")
+                .isTrue();
         List<Entry> entries = new ArrayList<>();
         invocations.forEach((id, invocation) -> {
             assertThat(invocation.ended).as("an answer: %s ends", id).isNotNull();
@@ -129,9 +146,12 @@ final class RunRecord {
         Map<String, Long> atLeast = new HashMap<>(atSend);
         List<String> wrote = new ArrayList<>();
         ended.getEnding().getResult().lines().map(line -> line.split(" ")).forEach(words -> {
-            long version = Long.parseLong(words[2]);
+            // The function was not told the version of a blind write, but must read nothing older afterwards.
+            long version = words[0].equals("put") && wrote.size() < ended.getWritesCount()
+                    ? ended.getWrites(wrote.size()).getVersion()
+                    : Long.parseLong(words[2]);
             assertThat(version).as("fresh: %s", id).isGreaterThanOrEqualTo(atLeast.getOrDefault(words[1], 0L));
-            if (words[0].equals("wrote")) {
+            if (!words[0].equals("opened")) {
                 wrote.add(words[1] + " " + version);
                 atLeast.put(words[1], version);
             }

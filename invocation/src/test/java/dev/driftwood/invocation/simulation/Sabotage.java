@@ -22,7 +22,12 @@ enum Sabotage {
     /** Any one witness clears a disk, though it may have missed the latest rounds. */
     CLEAR_A_DISK_ON_ANY_ANSWER,
     /** A witness that is left out of most rounds may still claim to have missed nothing. */
-    LET_STANDBYS_CLEAR_A_DISK;
+    LET_STANDBYS_CLEAR_A_DISK,
+    END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED,
+    WRITE_BEFORE_LOOKING_FOR_THE_RECORD,
+    APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,
+    LET_THE_HOLDER_PROPOSE_ACCEPTANCE,
+    CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT;
 
     /** The workloads that must each expose it. */
     Set<Workload> workloads() {
@@ -31,6 +36,11 @@ enum Sabotage {
             case IGNORE_DEAD_SHARDS, NEVER_SUSPEND -> EnumSet.of(Workload.LONG_OUTAGE);
             case REPLACE_WITNESSES_WITH_ANY_NODE, CLEAR_A_DISK_ON_ANY_ANSWER, LET_STANDBYS_CLEAR_A_DISK ->
                 EnumSet.of(Workload.FAILING_MACHINES);
+            case END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED,
+                    WRITE_BEFORE_LOOKING_FOR_THE_RECORD,
+                    APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,
+                    LET_THE_HOLDER_PROPOSE_ACCEPTANCE,
+                    CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT -> EnumSet.of(Workload.ROUTED);
             default -> EnumSet.of(Workload.ACCEPTED_FIRST, Workload.STARTED_EARLY, Workload.SPLITTING);
         };
     }

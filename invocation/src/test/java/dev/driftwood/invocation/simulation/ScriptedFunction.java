@@ -11,13 +11,14 @@ import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
  * The worst kind of function for exactly-once: every answer decides what it does next, which key included. It is
  * immutable, so the same value can stand for a continuation and for its shipped copy.
  *
- * @param keys those that it may open or write
+ * @param keys those that it may open or write. If it is routed, it also writes the first of them blindly, and mostly last
  * @param diary each version that it has opened or written, which it prints at its end
  */
 record ScriptedFunction(String id, List<String> keys, long state, int effectsLeft, Effect effect, String diary)
@@ -29,12 +30,13 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
 
     static Step start(String id, List<String> keys, long seed) {
         var random = new SplittableRandom(seed);
-        return next(id, keys, random, random.nextInt(MAX_EFFECTS), "");
+        return next(id, keys, random, random.nextInt(id.contains("@") ? MAX_EFFECTS / 2 : MAX_EFFECTS), "");
     }
 
     @Override
     public Step resume(Answer answer) {
         long seen = switch (answer) {
+            case Answer.Written _ when effect instanceof Effect.Write write && write.isBlind() -> 0;
             case Answer.Found found -> found.version();
             case Answer.Written written -> written.version();
             default -> -1;
@@ -47,7 +49,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             return yielded(id, keys, random, effectsLeft, use, diary + "opened " + key + " " + seen + "\n");
         }
         if (answer instanceof Answer.Written && effect instanceof Effect.Mutation write) {
-            return next(id, keys, random, effectsLeft, diary + "wrote " + write.key() + " " + seen + "\n");
+            boolean isBlind = write instanceof Effect.Write put && put.isBlind();
+            String line = isBlind ? "put " + write.key() + " 0" : "wrote " + write.key() + " " + seen;
+            return next(id, keys, random, effectsLeft, diary + line + "\n");
         }
         return next(id, keys, random, effectsLeft, diary);
     }
@@ -58,6 +62,11 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             return new Step.Finished(
                     traps ? new Outcome.Failed(Outcome.Failed.TRAP, "", "") : new Outcome.Succeeded(diary, ""),
                     usageAfter(diary));
+        }
+        if (id.contains("@") && random.nextInt(effectsLeft == 1 ? 1 : 6) == 0) {
+            var put = new Effect.Write(
+                    keys.getFirst(), text(id, effectsLeft), new Condition.Always(), Optional.empty(), true);
+            return yielded(id, keys, random, effectsLeft, put, diary);
         }
         String key = keys.get(random.nextInt(keys.size()));
         Effect effect = random.nextBoolean() ? new Effect.Open(key) : new Effect.Append(key, text(id, effectsLeft));

@@ -15,12 +15,16 @@ import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.HomeMachine;
+import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FinalWrite;
+import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +34,8 @@ import java.util.function.Consumer;
 
 /** The real {@link HomeMachine}, with one table standing for each shard's log. */
 final class SimulatedHomes implements GroupCalls {
-    private final Machine machine = new HomeMachine();
+    private final Machine machine;
+    private final SimulatedStore store;
     private final Map<GroupId, MemoryTable> tables = new HashMap<>();
     private final Map<GroupId, Long> applied = new HashMap<>();
     private final Map<GroupId, HashRange> ranges = new HashMap<>();
@@ -38,8 +43,10 @@ final class SimulatedHomes implements GroupCalls {
     private final Sabotage sabotage;
     private final Consumer<Entry> committed;
 
-    SimulatedHomes(Network network, Sabotage sabotage, Consumer<Entry> committed) {
+    SimulatedHomes(Network network, SimulatedStore store, Sabotage sabotage, Consumer<Entry> committed) {
         this.network = network;
+        this.store = store;
+        machine = new HomeMachine((write, _, _) -> store.applyPrepared(write));
         this.sabotage = sabotage;
         this.committed = committed;
     }
@@ -47,8 +54,53 @@ final class SimulatedHomes implements GroupCalls {
     @Override
     public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
+        Command.Accept accept = parse(command).getAccept();
+        Recipient home = sabotage == Sabotage.CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT
+                        && accept.hasRequest()
+                        && !accept.getRequest().getId().contains("@")
+                ? KeyHash.of(accept.getRequest().getArguments().split(" ", 2)[0])
+                : to;
+        return network.change(home, () -> apply(network.shardOf(home), command));
+    }
 
-        return network.change(to, () -> apply(network.shardOf(to), command));
+    /** Has every home forget the invocations that have ended, as if a day had passed. */
+    void expireAll() {
+        long kept = Retention.DEFAULT.periodsKept();
+        var expire = Command.newBuilder()
+                .setExpire(Command.Expire.newBuilder().setPeriod(kept).setPeriodsKept(kept));
+        network.shards().forEach(shard -> apply(shard, expire.build().toByteString()));
+    }
+
+    private static Command parse(ByteString command) {
+        try {
+            return Command.parseFrom(command);
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Does what a ledger would that was careless with a final write, once the real one has turned it down. */
+    private Verdict sabotageFinalWrite(GroupId group, Command command, Verdict verdict)
+            throws InvalidProtocolBufferException {
+        FirstStep first = command.getAccept().getFirst();
+        FinalWrite write = command.hasAccept()
+                ? first.getFinalWrite()
+                : command.getFinish().getFinalWrite();
+        boolean wasTaken = command.hasAccept() ? verdict.getTookStep() : verdict.getGranted();
+        if (write.getKey().isEmpty() || wasTaken) {
+            return verdict;
+        }
+        Entry entry = verdict.getEntry();
+        if (sabotage == Sabotage.WRITE_BEFORE_LOOKING_FOR_THE_RECORD && entry.hasEnding()) {
+            var _ = store.applyPrepared(write.getPrepared());
+        } else if (sabotage == Sabotage.APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT
+                && command.hasFinish()
+                && entry.getIntents() > command.getFinish().getStep()) {
+            Command.Builder again = command.toBuilder();
+            again.getFinishBuilder().setStep(entry.getIntents());
+            return Verdict.parseFrom(machine.apply(again.build().toByteString(), table(group), context(group)));
+        }
+        return verdict;
     }
 
     void split(ShardId parent, ShardId child) {
@@ -67,6 +119,7 @@ final class SimulatedHomes implements GroupCalls {
                 return ByteString.EMPTY;
             }
             Verdict verdict = Verdict.parseFrom(machine.apply(command, table(group), context(group)));
+            verdict = sabotageFinalWrite(group, parse(command), verdict);
             if (verdict.hasEntry()) {
                 committed.accept(verdict.getEntry());
             }

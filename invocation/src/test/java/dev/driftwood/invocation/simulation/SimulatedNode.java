@@ -21,6 +21,7 @@ import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.home.Send;
@@ -124,7 +125,7 @@ final class SimulatedNode implements Recovery.Runner {
     /** If it starts before it is accepted, its gateway's patience is left to chance. */
     private boolean isRefused(Send send) {
         Request request = send.request();
-        KeyHash home = KeyHash.of(request.getId());
+        KeyHash home = InvocationIds.homeOf(request.getId());
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
         if (breaker.isOpen(home) || (knownObstacle.isEmpty() && !admission.admit(request, false))) {
             return true;
@@ -150,6 +151,9 @@ final class SimulatedNode implements Recovery.Runner {
 
     private Optional<Acceptance> claim(Request request, FirstStep first) {
         world.time.sleep(world.network.latency());
+        if (world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE && first.hasFinalWrite()) {
+            return Optional.of(new Send(homes, request).claim(first));
+        }
         for (SimulatedNode gateway : world.nodes) {
             Send send = gateway.sends.get(request.getSeed());
             if (send != null && gateway.isAwake() && !world.network.loses()) {
@@ -182,7 +186,7 @@ final class SimulatedNode implements Recovery.Runner {
             if (attempt.isAccepted()) {
                 for (ShardId home : world.network.shards()) {
                     boolean goesOn = holder.recovery(home).heardFrom(attempt.number());
-                    assertThat(goesOn || world.record.hasEnded(attempt.id()))
+                    assertThat(goesOn || world.record.hasEnded(attempt.request()))
                             .as("only the attempts of an ended invocation are stopped")
                             .isTrue();
                 }
@@ -220,7 +224,7 @@ final class SimulatedNode implements Recovery.Runner {
     private void begin(Attempt attempt) {
         Request request = attempt.request();
         List<String> keys = List.of(request.getArguments().split(" "));
-        run(attempt, ScriptedFunction.start(attempt.id(), keys, world.seedOfRun(request)));
+        run(attempt, ScriptedFunction.start(RunRecord.nameOf(request), keys, world.seedOfRun(request)));
     }
 
     private void run(Attempt attempt, Step step) {

@@ -13,6 +13,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -24,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Keys that hold nothing but their version, behind the real {@link WriteOnce}. It notes every write that applies. */
@@ -37,6 +40,8 @@ final class SimulatedStore implements ObjectCalls {
     private final Map<String, Long> oldestKept = new HashMap<>();
     private final Map<String, List<Applied>> applied = new HashMap<>();
 
+    private boolean isBucketGone;
+
     SimulatedStore(Network network, Sabotage sabotage) {
         this.network = network;
         this.sabotage = sabotage;
@@ -44,6 +49,45 @@ final class SimulatedStore implements ObjectCalls {
 
     List<Applied> appliedBy(String id) {
         return List.copyOf(applied.getOrDefault(id, List.of()));
+    }
+
+    Set<String> writers() {
+        return applied.keySet();
+    }
+
+    /** While it is gone, every write is rejected, though nodes still believe that the bucket exists. */
+    void setBucketGone(boolean isGone) {
+        isBucketGone = isGone;
+    }
+
+    @Override
+    public boolean bucketExists(String bucket, Deadline deadline) {
+        return true;
+    }
+
+    @Override
+    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
+        return Optional.of(
+                new Prepared(ByteString.copyFromUtf8(put.name() + "\n").concat(put.bytes())));
+    }
+
+    private record Prepared(ByteString command) implements PreparedWrite {
+        @Override
+        public void noteCommitted() {}
+
+        @Override
+        public void close() {}
+    }
+
+    /** In the storm it is refused now and then, as when its upload went to members that have since changed. */
+    OptionalLong applyPrepared(ByteString command) {
+        String[] parts = command.toStringUtf8().split("\n", 2);
+        var put = new Mutation.Put(
+                ObjectName.parse(parts[0]), ByteString.copyFromUtf8(parts[1]), Metadata.NONE, Condition.ALWAYS);
+        if (!network.loses() && apply(put) instanceof WriteResult.Written written) {
+            return OptionalLong.of(written.version());
+        }
+        return sabotage == Sabotage.END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED ? OptionalLong.of(1) : OptionalLong.empty();
     }
 
     Map<String, Long> versions() {
@@ -98,6 +142,9 @@ final class SimulatedStore implements ObjectCalls {
 
     private WriteResult apply(Mutation mutation) {
         String key = mutation.name().toString();
+        if (isBucketGone) {
+            return new WriteResult.Rejected(WriteResult.Reason.NO_SUCH_BUCKET);
+        }
         ByteString bytes;
         if (mutation instanceof Mutation.Put put) {
             if (put.condition() instanceof Condition.VersionIs(long wanted)

@@ -30,7 +30,7 @@ abstract class Simulation {
         network = new Network(time, random, shardCount);
         store = new SimulatedStore(network, sabotage);
         record = new RunRecord(time, store);
-        homes = new SimulatedHomes(network, sabotage, record::committed);
+        homes = new SimulatedHomes(network, store, sabotage, record::committed);
         nodes = new SimulatedNode[nodeCount];
     }
 

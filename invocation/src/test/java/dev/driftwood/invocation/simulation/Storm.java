@@ -2,10 +2,13 @@ package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,11 @@ final class Storm extends Simulation {
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(2);
     private static final Duration STORM = Duration.ofSeconds(12);
     private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(35);
+    private static final int PLAIN_AMONG_ROUTED = 2;
+
+    /** No message and no paused node outlasts a record. */
+    private static final Duration EXPIRY = Duration.ofSeconds(100);
+
     private static final Duration END_OF_TIME = Duration.ofMinutes(3);
 
     private final int[] leaders = new int[SHARDS + MOST_SPLITS];
@@ -30,6 +38,33 @@ final class Storm extends Simulation {
         crashRate = random.nextDouble(0.1);
     }
 
+    private String idOf(int number) {
+        String plain = "invocation-" + number;
+        return workload == Workload.ROUTED && number >= PLAIN_AMONG_ROUTED
+                ? InvocationIds.routed(plain, KEYS.getFirst())
+                : plain;
+    }
+
+    private void planRefusalsAndExpiry(List<String> ids) {
+        Duration gone = network.upTo(STORM);
+        time.after(gone, () -> store.setBucketGone(true));
+        time.after(gone.plus(network.upTo(Duration.ofSeconds(1))), () -> store.setBucketGone(false));
+        time.after(EXPIRY, () -> {
+            homes.expireAll();
+            record.expired();
+            ids.forEach(this::sendAndResend);
+        });
+    }
+
+    /** One resend in four names another first key, so it is another request, or has a hint that is wrong. */
+    private List<String> keysOfASend() {
+        List<String> keys = new ArrayList<>(KEYS);
+        if (workload == Workload.ROUTED && random.nextInt(4) == 0) {
+            Collections.rotate(keys, 1 + random.nextInt(KEYS.size() - 1));
+        }
+        return keys;
+    }
+
     private void planSplits() {
         for (int splits = 1 + random.nextInt(MOST_SPLITS); splits > 0; splits--) {
             time.after(network.upTo(STORM), this::split);
@@ -38,13 +73,15 @@ final class Storm extends Simulation {
 
     @Override
     List<Entry> run() {
-        List<String> ids =
-                IntStream.range(0, INVOCATIONS).mapToObj(i -> "invocation-" + i).toList();
+        List<String> ids = IntStream.range(0, INVOCATIONS).mapToObj(this::idOf).toList();
         if (workload == Workload.ACCEPTED_FIRST) {
             ids.forEach(network::deal);
             KEYS.forEach(network::deal);
-        } else if (workload == Workload.SPLITTING) {
+        } else if (workload != Workload.STARTED_EARLY) {
             planSplits();
+        }
+        if (workload == Workload.ROUTED) {
+            planRefusalsAndExpiry(ids);
         }
         Arrays.setAll(nodes, _ -> new SimulatedNode(this));
         KEYS.forEach(store::overwrite);
@@ -85,7 +122,7 @@ final class Storm extends Simulation {
         for (int sends = 1 + random.nextInt(3); sends > 0; sends--) {
             Duration gap = network.upTo(random.nextBoolean() ? Duration.ofMillis(5) : STORM.dividedBy(2));
             time.after(first.plus(gap), () -> {
-                Request request = request(id, KEYS);
+                Request request = request(id, keysOfASend());
                 anyNode().send(request, () -> {});
             });
         }
@@ -137,8 +174,13 @@ final class Storm extends Simulation {
             }
         }
         // An acceptance that was lost in the storm can still land, until the latest arrival.
-        boolean isBusy =
-                time.now() < STORM.plus(Network.LATEST_ARRIVAL).plus(TICK).toNanos() || record.unfinishedCount() > 0;
+        boolean isBusy = time.now()
+                        < (workload == Workload.ROUTED
+                                        ? EXPIRY.plus(STORM).plusSeconds(3)
+                                        : STORM.plus(Network.LATEST_ARRIVAL))
+                                .plus(TICK)
+                                .toNanos()
+                || record.unfinishedCount() > 0;
         if (isBusy && time.now() < END_OF_TIME.toNanos()) {
             time.after(TICK, this::tick);
         }

@@ -8,6 +8,11 @@ enum Workload {
     STARTED_EARLY,
     /** The same, while shards split. */
     SPLITTING,
+    /**
+     * The same with ids that are routed to a key which functions write blindly. Writes are refused at times, a resend may
+     * have other arguments, and the ids are used again once they have expired.
+     */
+    ROUTED,
     /** A steady load, and shards that lose their majority for much longer than the promised 30 seconds. */
     LONG_OUTAGE,
     /** Machines and racks fail, and the real witness logic decides which replicas may vote. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a benchmark is told.
  *
+ * @param plainKeys whether invocations have plain keys, and not ids that are routed to their outputs
  * @param cacheShare the part of the corpus that one node may cache
  * @param folder for the corpus and a local cluster. Only the nodes' logs are left in it
  * @param keptCorpora where a corpus is left for later runs with the same seed; null to make it afresh
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Plan(
         CorpusSpec corpus,
         MixSpec mix,
+        boolean plainKeys,
         double cacheShare,
         Timing timing,
         Path folder,
@@ -30,11 +32,11 @@ public record Plan(
     public record Timing(Duration warmUp, int probes, Duration probe, Duration measure) {}
 
     public Plan withMix(MixSpec other) {
-        return new Plan(corpus, other, cacheShare, timing, folder, keptCorpora, progress);
+        return new Plan(corpus, other, plainKeys, cacheShare, timing, folder, keptCorpora, progress);
     }
 
     /** For a second cluster in the same benchmark. */
     public Plan another(String name, CorpusSpec otherCorpus, double otherCacheShare) {
-        return new Plan(otherCorpus, mix, otherCacheShare, timing, folder.resolve(name), null, progress);
+        return new Plan(otherCorpus, mix, plainKeys, otherCacheShare, timing, folder.resolve(name), null, progress);
     }
 }

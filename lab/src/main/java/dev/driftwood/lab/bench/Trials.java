@@ -181,6 +181,9 @@ public final class Trials {
             Function<LoadGenerator, List<Send>> load) {
         var generator =
                 new LoadGenerator(traffic.nodes(), traffic.balancing(), traffic.mix(), new SplittableRandom(seed));
+        if (plan.plainKeys()) {
+            generator.usePlainKeys();
+        }
         Optional<Usage> before = usage.get();
         List<Send> sends = load.apply(generator);
         return new Unchecked(generator, rate, length, sends, usage.get().flatMap(after -> before.map(after::since)));

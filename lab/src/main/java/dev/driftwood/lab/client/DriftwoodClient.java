@@ -3,6 +3,7 @@ package dev.driftwood.lab.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -198,6 +200,20 @@ public record DriftwoodClient(URI url, String token, Duration timeout, HttpClien
 
     private static HttpClient.Builder connections() {
         return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(10));
+    }
+
+    /** A new idempotency key. If the arguments have an {@code output}, it is routed there, which makes the call cheaper. */
+    public static String newId(Object arguments) {
+        String unique = UUID.randomUUID().toString();
+        try {
+            String output = Json.parse(arguments instanceof String json ? json : Json.compact(arguments))
+                    .path("output")
+                    .textValue();
+            return output == null ? unique : InvocationIds.routed(unique, output);
+        } catch (LabException _) {
+            // The cluster will say what is wrong with them.
+            return unique;
+        }
     }
 
     /** The escaped path of a bucket or an object. */

@@ -193,7 +193,7 @@ public final class Demo {
     }
 
     private InvocationReply invoke(String function, Object arguments) {
-        String id = UUID.randomUUID().toString();
+        String id = DriftwoodClient.newId(arguments);
         return Retrying.untilEnded(PATIENCE, () -> client().invokeAs(id, function, arguments));
     }
 

@@ -42,6 +42,7 @@ public final class LoadGenerator {
     private final AtomicInteger turn = new AtomicInteger();
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
     private volatile long start;
+    private boolean routesIds = true;
 
     public LoadGenerator(List<DriftwoodClient> nodes, Function<RandomGenerator, Call> mix, RandomGenerator random) {
         this(nodes, Balancing.IN_TURN, mix, random);
@@ -70,7 +71,8 @@ public final class LoadGenerator {
     /** The same for more calls than there are sockets: each is only submitted, and is looked up once, much later. */
     public List<Send> openLoopWithoutWaiting(double perSecond, Duration length, Duration lookAfter) {
         return arrivals(perSecond, length, (call, dueNanos) -> {
-            Send submitted = send(call, dueNanos, _ -> nextNode().submitAs(newId(), call.function(), call.arguments()));
+            Send submitted =
+                    send(call, dueNanos, _ -> nextNode().submitAs(newId(call), call.function(), call.arguments()));
             InvocationReply accepted = submitted.reply();
             if (accepted == null || !accepted.state().equals("pending")) {
                 return submitted;
@@ -167,7 +169,7 @@ public final class LoadGenerator {
     }
 
     private InvocationReply invoke(Call call) {
-        String id = newId();
+        String id = newId(call);
         Function<DriftwoodClient, InvocationReply> invoke =
                 node -> node.invokeAs(id, call.function(), call.arguments());
         return switch (balancing) {
@@ -211,8 +213,15 @@ public final class LoadGenerator {
         }
     }
 
-    private static String newId() {
-        return UUID.randomUUID().toString();
+    /** From now on it names each call with a plain key, whose home is not with the call's output. */
+    public void usePlainKeys() {
+        routesIds = false;
+    }
+
+    private String newId(Call call) {
+        return routesIds
+                ? DriftwoodClient.newId(call.arguments())
+                : UUID.randomUUID().toString();
     }
 
     private synchronized Call draw() {

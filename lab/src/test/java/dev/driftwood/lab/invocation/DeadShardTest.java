@@ -46,7 +46,7 @@ class DeadShardTest {
         victims.forEach(name -> cluster.nodes().node(name).kill());
         InvocationReply between =
                 submit(client, alive.get(3), "two-writes", Map.of("first", healthy, "second", "test/dead"));
-        await().atMost(PATIENCE).until(() -> metric(client, "driftwood_shards_unreachable") > 0);
+        await().atMost(PATIENCE).until(() -> TestCluster.metric(client, "driftwood_shards_unreachable") > 0);
         InvocationReply unwritten = submit(client, alive.get(4), "append", Map.of("key", "test/dead", "line", "never"));
 
         List<InvocationReply> refused = List.of(
@@ -93,14 +93,5 @@ class DeadShardTest {
                 .filter(fits)
                 .limit(count)
                 .toList();
-    }
-
-    private static double metric(DriftwoodClient client, String name) {
-        return client.send("GET", "/metrics")
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(name + " "))
-                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-                .sum();
     }
 }

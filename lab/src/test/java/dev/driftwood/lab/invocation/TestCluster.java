@@ -82,4 +82,13 @@ record TestCluster(LocalCluster nodes) {
             assertThat(found.json()).isEqualTo(ended.json());
         }
     }
+
+    static double metric(DriftwoodClient client, String name) {
+        return client.send("GET", "/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
+    }
 }

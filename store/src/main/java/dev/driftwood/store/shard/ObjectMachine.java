@@ -24,6 +24,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Orders the writes to a shard's keys.
@@ -64,11 +65,33 @@ public final class ObjectMachine implements Machine {
         ShardState before = Rows.state(table);
         ShardState.Builder state = before.toBuilder();
         Applied.Builder applied = apply(command, table, state, context);
-        ShardState after = state.build();
+        save(table, before, state.build());
+        return applied.build().toByteString();
+    }
+
+    /**
+     * Applies a {@link dev.driftwood.store.object.PreparedWrite} within another machine's command. It has no id and is not
+     * remembered, so that machine must not apply it twice.
+     *
+     * @return the version that it made. Otherwise nothing has changed, as when its upload's roster has been retired
+     */
+    public static OptionalLong applyPrepared(ByteString prepared, Table callers, Context context) {
+        Write write = Rows.parse(prepared, Write.parser());
+        Table table = callers.of(ID);
+        ShardState before = Rows.state(table);
+        ShardState.Builder state = before.toBuilder();
+        if (refusal(write, table, state, context.roster()).isPresent()
+                || !(new KeyChange(table, state, write).apply() instanceof WriteResult.Written written)) {
+            return OptionalLong.empty();
+        }
+        save(table, before, state.build());
+        return OptionalLong.of(written.version());
+    }
+
+    private static void save(Table table, ShardState before, ShardState after) {
         if (!after.equals(before)) {
             table.put(Keys.STATE, after.toByteString());
         }
-        return applied.build().toByteString();
     }
 
     private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, Context context) {

@@ -6,6 +6,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.Shards;
@@ -97,6 +98,32 @@ final class Commit implements AutoCloseable {
         } catch (StoreException failure) {
             throw withDoubt(failure);
         }
+    }
+
+    /** Sends nothing to the log. Closing the result closes this commit. */
+    PreparedWrite leaveToCaller(Write.Builder write) {
+        if (upload != null) {
+            upload.awaitSynced(content(write));
+        }
+        ByteString command = write.build().toByteString();
+        return new PreparedWrite() {
+            @Override
+            public ByteString command() {
+                return command;
+            }
+
+            @Override
+            public void noteCommitted() {
+                if (upload != null) {
+                    upload.noteCommitted();
+                }
+            }
+
+            @Override
+            public void close() {
+                Commit.this.close();
+            }
+        };
     }
 
     WriteResult settle(Command settle) {

@@ -9,6 +9,7 @@ import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
@@ -24,6 +25,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 
@@ -54,6 +56,26 @@ public final class Writer {
             write.setNoSuchBucket(true);
         }
         return commit(mutation.name(), write, Patience.until(deadline));
+    }
+
+    public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
+        if (!bucketAdmits.test(put.name().bucket(), deadline)) {
+            return Optional.empty();
+        }
+        Patience patience = Patience.until(deadline);
+        Commit commit = begin(put.name(), patience);
+        try {
+            if (put.bytes().size() > MAX_INLINE_BYTES) {
+                try (var _ = reserveMemory(patience)) {
+                    commit.upload(put.bytes());
+                    return Optional.of(commit.leaveToCaller(Commands.write(put, Instant.now())));
+                }
+            }
+            return Optional.of(commit.leaveToCaller(Commands.write(put, Instant.now())));
+        } catch (RuntimeException e) {
+            commit.close();
+            throw e;
+        }
     }
 
     public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {

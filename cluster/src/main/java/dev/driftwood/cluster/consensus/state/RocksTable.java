@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.state;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ final class RocksTable implements Table, AutoCloseable {
     private final @Nullable PendingWrites pending;
     private final int machine;
     private final List<Cursor> cursors = new ArrayList<>();
+    private final List<RocksTable> others = new ArrayList<>();
     private boolean closed;
 
     RocksTable(RocksDB db, ReadOptions reading, @Nullable PendingWrites pending, int machine) {
@@ -78,8 +80,16 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
+    public Table of(MachineId other) {
+        checkOpen();
+        others.add(new RocksTable(db, reading, pending, other.value()));
+        return others.getLast();
+    }
+
+    @Override
     public void close() {
         closed = true;
+        others.forEach(RocksTable::close);
         cursors.forEach(Cursor::close);
     }
 

@@ -1,0 +1,34 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.cluster.map.KeyHash;
+import java.util.HexFormat;
+
+/**
+ * Where an invocation's id has its home. That depends on the id alone.
+ *
+ * <p>An id that ends in {@code @} and 16 lower-case hex digits is <em>routed</em>: the digits are the hash of its home. If
+ * they are also the hash of the function's output, no split can part the record from the object, and one log entry can
+ * commit both. Any other id is hashed as if it were an object's name.
+ */
+public final class InvocationIds {
+    private static final int DIGITS = 16;
+
+    private InvocationIds() {}
+
+    public static KeyHash homeOf(String id) {
+        int digits = id.length() - DIGITS;
+        boolean isRouted = digits > 0
+                && id.charAt(digits - 1) == '@'
+                && id.substring(digits).chars().allMatch(c -> (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f'));
+        return isRouted ? new KeyHash(HexFormat.fromHexDigitsToLong(id, digits, id.length())) : KeyHash.of(id);
+    }
+
+    /** An id whose home is with the object named {@code BUCKET/KEY}. */
+    public static String routed(String unique, String object) {
+        return unique + "@" + HexFormat.of().toHexDigits(KeyHash.of(object).value());
+    }
+
+    public static boolean isAtHome(String id, String object) {
+        return homeOf(id).equals(KeyHash.of(object));
+    }
+}

@@ -1,0 +1,152 @@
+package dev.driftwood.lab.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.lab.client.InvocationReply;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An id that is routed to its output makes a call cheaper, and changes nothing else. */
+class OneEntryTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    private static final int CALLS = 40;
+    private static final int SMALL = 100;
+    private static final int LARGE = 300_000;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 1)));
+        cluster.deployGuest("blind", "blind");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"end,100", "end,300000", "close,100"})
+    void aRoutedCallNeedsNeitherAnIntentNorAnEntryForItsWrite(String then, int size) {
+        double routed = commandsFor(then, size, OneEntryTest::routedTo);
+        double plain = commandsFor(then, size, _ -> UUID.randomUUID().toString());
+
+        // It saves two commands for each call. The margin is for the shards' own upkeep.
+        assertThat(plain - routed).isGreaterThan(1.5 * CALLS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"end,100,''", "end,300000,''", "read,100,new", "read,300000,new", "reread,100,new", "close,300000,''"})
+    void itIsSavedOnceAndTheFunctionReadsItsOwnWrite(String then, int size, String printed) {
+        String output = newOutput();
+        cluster.client().put(output, "old").orThrow();
+        String id = routedTo(output);
+
+        InvocationReply reply = invoke(id, output, then, size);
+
+        assertThat(reply.result()).isEqualTo(printed);
+        assertThat(reply.writes()).containsExactly(new InvocationReply.Write(output, 2));
+        assertThat(cluster.text(output)).hasSize(size).startsWith("new");
+        assertThat(invoke(id, output, then, size).json()).isEqualTo(reply.json());
+        assertThat(invoke(routedTo(output), output, then, size).writes())
+                .containsExactly(new InvocationReply.Write(output, 3));
+        cluster.assertEveryNodeSays(reply);
+        assertThat(cluster.client()
+                        .invokeAs(id, "blind", arguments(newOutput(), then, size))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void aFailureAfterTheWriteListsIt() {
+        String output = newOutput();
+
+        InvocationReply reply = invoke(routedTo(output), output, "fail", SMALL);
+
+        assertThat(reply.errorCode()).isEqualTo("gave_up");
+        assertThat(reply.writes()).extracting(InvocationReply.Write::key).containsExactly(output);
+        assertThat(cluster.client().head(output).header("Content-Type")).contains("text/x-blind");
+    }
+
+    @Test
+    void aWriteThatCannotBeSavedFailsTheFunctionAsItWouldWithAPlainKey() {
+        String output = "no-such-bucket/output";
+
+        InvocationReply reply = invoke(routedTo(output), output, "end", SMALL);
+
+        assertThat(reply.status()).isEqualTo(422);
+        assertThat(reply.json().path("error"))
+                .isEqualTo(invoke("plain", output, "end", SMALL).json().path("error"));
+        assertThat(reply.writes()).isEmpty();
+    }
+
+    @Test
+    void aWrongHintAndAnAsyncSendBothWork() {
+        String output = newOutput();
+        assertThat(invoke(routedTo(newOutput()), output, "end", LARGE).succeeded())
+                .isTrue();
+
+        String id = routedTo(output);
+        cluster.client().submitAs(id, "blind", arguments(output, "end", SMALL));
+        assertThat(cluster.awaitEnd(id).writes()).containsExactly(new InvocationReply.Write(output, 2));
+    }
+
+    @Test
+    void theGatewayRoutesItsOwnIdsUnlessTheyKeepNamingOneOutput() throws NoSuchAlgorithmException {
+        String output = newOutput();
+        byte[] sha256 = MessageDigest.getInstance("SHA-256").digest(output.getBytes(StandardCharsets.UTF_8));
+
+        assertThat(cluster.client()
+                        .invoke("blind", arguments(output, "end", SMALL))
+                        .id())
+                .endsWith("@" + HexFormat.of().formatHex(sha256, 0, 8));
+        assertThat(cluster.client()
+                        .invoke("blind", arguments(output, "end", SMALL))
+                        .id())
+                .doesNotContain("@");
+    }
+
+    private static double commandsFor(String then, int size, UnaryOperator<String> idFor) {
+        double before = commands();
+        for (int call = 0; call < CALLS; call++) {
+            String output = newOutput();
+            assertThat(invoke(idFor.apply(output), output, then, size).succeeded())
+                    .isTrue();
+        }
+        return commands() - before;
+    }
+
+    private static double commands() {
+        return cluster.nodes().nodes().stream()
+                .mapToDouble(node -> TestCluster.metric(node.client(), "driftwood_consensus_batch_sum"))
+                .sum();
+    }
+
+    private static InvocationReply invoke(String id, String output, String then, int size) {
+        return cluster.invoke(cluster.nodes().node("c0"), id, "blind", arguments(output, then, size));
+    }
+
+    /** As text, since a resend must have the very same bytes. */
+    private static String arguments(String output, String then, int size) {
+        return "{\"output\": \"%s\", \"text\": \"new\", \"then\": \"%s\", \"size\": %d}".formatted(output, then, size);
+    }
+
+    private static String routedTo(String output) {
+        return InvocationIds.routed(UUID.randomUUID().toString(), output);
+    }
+
+    private static String newOutput() {
+        return "test/" + UUID.randomUUID();
+    }
+}
