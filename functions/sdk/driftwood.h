@@ -66,6 +66,10 @@ int dw_host_write_typed(const char *key, size_t key_length, const void *bytes, s
 DW_IMPORT(append)
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info);
 DW_IMPORT(delete) int dw_host_delete(const char *key, size_t key_length, int64_t condition);
+/* Returns its index in each task. In the parent it returns -1, and fills in the length of each result. */
+DW_IMPORT(fork) int dw_host_fork(size_t count, uint32_t *lengths);
+DW_IMPORT(take_results) void dw_host_take_results(void *all);
+DW_IMPORT(return_from_task) __attribute__((noreturn)) void dw_host_return_from_task(const void *bytes, size_t length);
 /* Fills the range with zeros, cheaply. Zeros do not travel. */
 DW_IMPORT(discard) void dw_host_discard(void *bytes, size_t length);
 DW_IMPORT(fail)
@@ -216,6 +220,54 @@ static inline bool dw_delete_if(const char *key, int64_t condition) {
 }
 
 static inline void dw_delete(const char *key) { dw_delete_if(key, DW_ALWAYS); }
+
+/* ---- Forking ---- */
+
+enum { DW_MAX_TASKS = 256 };
+
+typedef struct {
+  uint8_t *bytes;
+  size_t length;
+} dw_bytes;
+
+typedef dw_bytes dw_task(size_t index, void *context);
+
+/*
+ * Runs task(0, context) to task(count - 1, context), and returns their results in order. One free() frees them all.
+ *
+ * Each task starts from a copy of the function as it is now, so it may use anything in memory and any open object, and
+ * what it changes is seen by nobody. Tasks run at the same time, each near its own data. They may only read, and return
+ * at most 4 MiB each. They share the function's limits, and if one fails, the function fails.
+ */
+static inline dw_bytes *dw_fork(size_t count, dw_task *task, void *context) {
+  if (count == 0) return dw_alloc(0);
+  uint32_t lengths[DW_MAX_TASKS];
+#ifdef __wasm__
+  fflush(stdout);  // Or each task would print again what is still buffered.
+  int index = dw_host_fork(count, lengths);
+  if (index >= 0) {
+    dw_bytes result = task(index, context);
+    fflush(stdout);
+    dw_host_return_from_task(result.bytes, result.length);
+  }
+#else
+  // A native build, which is only ever a yardstick, calls the tasks in turn, without copying itself.
+  dw_bytes returned[DW_MAX_TASKS];
+  if (count > DW_MAX_TASKS) dw_fail("rejected", "a fork has at most %d tasks", DW_MAX_TASKS);
+  for (size_t i = 0; i < count; i++) lengths[i] = (returned[i] = task(i, context)).length;
+#endif
+  size_t total = 0;
+  for (size_t i = 0; i < count; i++) total += lengths[i];
+  dw_bytes *results = dw_alloc(count * sizeof *results + total);
+  uint8_t *next = (uint8_t *)(results + count);
+  for (size_t i = 0; i < count; next += lengths[i++]) results[i] = (dw_bytes){next, lengths[i]};
+#ifdef __wasm__
+  dw_host_take_results(results + count);
+#else
+  for (size_t i = 0; i < count; i++) memcpy(results[i].bytes, returned[i].bytes, lengths[i]);
+#endif
+  return results;
+}
 
 /* ---- JSON ---- */
 

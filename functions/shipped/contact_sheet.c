@@ -1,8 +1,8 @@
 // Lays out thumbnails of a list of photos in a grid.
 //
-// It learns the photos' names from its first read, so nothing could have routed it in advance. It
-// visits each photo's holder in turn, carrying the tiles so far. They travel as JPEG, which is about
-// a sixth of their pixels' size, and the sheet itself exists only after the last visit.
+// It learns the photos' names from its first read, so nothing could have routed it in advance. It then
+// forks, and each task goes to one photo's holder. The tiles come back as JPEG, which is about a sixth
+// of their pixels' size.
 
 #include <driftwood.h>
 
@@ -33,15 +33,29 @@ static dw_json *read_list(const char *key) {
   return list;
 }
 
+typedef struct {
+  const dw_json *names;
+  framing framing;
+} album;
+
+static dw_bytes make_tile(size_t index, void *context) {
+  const album *album = context;
+  const dw_json *name = album->names->first;
+  while (index-- > 0) name = name->next;
+  picture tile = picture_load(name->string, &album->framing);
+  buffer encoded = jpeg_encode(&tile, TILE_QUALITY);
+  return (dw_bytes){encoded.bytes, encoded.length};
+}
+
 // The grid is as square as it can be, and each tile is centred in its square cell.
-static picture lay_out(buffer tiles[], int count, int side) {
+static picture lay_out(const dw_bytes tiles[], int count, int side) {
   int columns = 1;
   while (columns * columns < count) columns++;
   int rows = (count + columns - 1) / columns;
   picture sheet = picture_new(columns * side, rows * side, RGB);
   memset(sheet.pixels, BACKGROUND_GREY, picture_stride(&sheet) * sheet.height);
   for (int i = 0; i < count; i++) {
-    picture tile = jpeg_decode(&tiles[i]);
+    picture tile = jpeg_decode(&(buffer){.bytes = tiles[i].bytes, .length = tiles[i].length});
     picture_draw(&sheet, &tile, i % columns * side + (side - tile.width) / 2,
                  i / columns * side + (side - tile.height) / 2);
     picture_free(&tile);
@@ -56,15 +70,11 @@ int main(void) {
   framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_TILE_SIDE)};
   dw_live_state live = dw_live_state_fill();
 
-  buffer tiles[MAX_PHOTOS];
-  int count = 0;
-  for (const dw_json *name = read_list(source)->first; name != NULL; name = name->next) {
-    picture tile = picture_load(name->string, &framing);
-    tiles[count++] = jpeg_encode(&tile, TILE_QUALITY);
-  }
-  picture sheet = lay_out(tiles, count, framing.max_side);
+  album album = {read_list(source), framing};
+  int count = album.names->count;
+  picture sheet = lay_out(dw_fork(count, make_tile, &album), count, framing.max_side);
   buffer encoded = encoder->encode(&sheet, encoder->usual_quality);
-  dw_write_typed(output, encoded.bytes, encoded.length, encoder->content_type);
+  dw_put(output, encoded.bytes, encoded.length, encoder->content_type);
 
   dw_live_state_check(live);
   printf("{\"photos\": %d, \"width\": %d, \"height\": %d, \"bytes\": %zu}", count, sheet.width, sheet.height,

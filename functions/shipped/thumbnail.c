@@ -138,7 +138,7 @@ int main(void) {
   if (lists) printf("{\"renditions\": [");
   for (int i = 0; i < order.count; i++) {
     rendition *made = &order.renditions[i];
-    dw_write_typed(order.outputs[i], made->encoded.bytes, made->encoded.length, made->encoder->content_type);
+    dw_put(order.outputs[i], made->encoded.bytes, made->encoded.length, made->encoder->content_type);
     if (i > 0) printf(", ");
     print_result(made);
     buffer_free(&made->encoded);

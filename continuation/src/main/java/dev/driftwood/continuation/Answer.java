@@ -1,6 +1,7 @@
 package dev.driftwood.continuation;
 
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.List;
 
 /** The result of an {@link Effect}. Each effect says which answers fit it. */
@@ -50,6 +51,16 @@ public sealed interface Answer {
     record Written(long version, long size) implements Answer {}
 
     record ConditionFailed() implements Answer {}
+
+    /** Makes a copy of a forking function into one of its tasks, whose usage starts from nothing. */
+    record Task(int index, Duration cpuLimit) implements Answer {}
+
+    /** How the tasks ended, in order: all of them, or those up to the first that failed. The function pays for them. */
+    record Joined(List<Step.Finished> tasks) implements Answer {
+        public Duration cpu() {
+            return tasks.stream().map(task -> task.usage().cpu()).reduce(Duration.ZERO, Duration::plus);
+        }
+    }
 
     /** The effect can never be performed, as with a bad name or a missing bucket. It ends the function. */
     record Rejected(String why) implements Answer {}

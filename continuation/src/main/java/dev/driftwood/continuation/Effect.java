@@ -49,6 +49,21 @@ public sealed interface Effect {
         }
     }
 
+    /**
+     * Asks for so many tasks to be run, each from a copy of this continuation. Answer: {@link Answer.Task} to each copy,
+     * and then {@link Answer.Joined} to the original.
+     */
+    record Fork(int tasks) implements Effect {
+        public static final int MAX_TASKS = 256;
+        public static final int MAX_RESULT_BYTES = 4 << 20;
+        public static final int MAX_BYTES_OF_ALL_RESULTS = 64 << 20;
+
+        @Override
+        public String key() {
+            return "";
+        }
+    }
+
     /** An effect that changes an object. Answer: written, or condition failed if it has a condition. */
     sealed interface Mutation extends Effect {
         /** What it writes, which for a delete is nothing. */

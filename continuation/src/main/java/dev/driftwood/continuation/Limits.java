@@ -26,6 +26,10 @@ public record Limits(long memoryBytes, Duration cpu, int outputBytes, int writte
         requireWithin("effects", effects, Integer.MAX_VALUE);
     }
 
+    public Limits withCpu(Duration other) {
+        return new Limits(memoryBytes, other, outputBytes, writtenBytes, effects);
+    }
+
     private static void requireWithin(String name, long limit, long most) {
         if (limit < 0 || limit > most) {
             throw new IllegalArgumentException("the limit on " + name + " must be 0 to " + most + ", not " + limit);

@@ -1,10 +1,15 @@
 package dev.driftwood.continuation;
 
+import com.google.protobuf.ByteString;
+
 /** How a function ended. Its output is decoded as UTF-8. */
 public sealed interface Outcome {
     String stderr();
 
     record Succeeded(String stdout, String stderr) implements Outcome {}
+
+    /** How one task of a {@linkplain Effect.Fork fork} succeeds. */
+    record Returned(ByteString result, String stdout, String stderr) implements Outcome {}
 
     /**
      * The function's own fault: running it again with the same answers would fail again.

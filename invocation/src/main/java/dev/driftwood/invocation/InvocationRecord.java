@@ -48,9 +48,16 @@ public record InvocationRecord(
      * @param placement {@code local}, {@code ship} or {@code pull}
      * @param continuationBytes the encoded size if it was shipped, and otherwise an estimate of that
      * @param atMicros when it resumed, since the attempt began
+     * @param task which task of a fork made it, counting from 1, or 0 for the function itself
      */
     public record Hop(
-            String effect, String key, String node, String placement, long continuationBytes, long atMicros) {}
+            String effect,
+            String key,
+            String node,
+            String placement,
+            long continuationBytes,
+            long atMicros,
+            int task) {}
 
     static InvocationRecord of(Entry entry) {
         Ending ending = entry.getEnding();
@@ -80,6 +87,7 @@ public record InvocationRecord(
                 hop.getNode(),
                 hop.getPlacement(),
                 hop.getContinuationBytes(),
-                hop.getAtMicros());
+                hop.getAtMicros(),
+                hop.getTask());
     }
 }

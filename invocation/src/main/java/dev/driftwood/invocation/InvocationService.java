@@ -9,7 +9,9 @@ import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.attempt.CommitProtocol;
 import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
@@ -29,6 +31,7 @@ import dev.driftwood.invocation.host.MappedShards;
 import dev.driftwood.invocation.host.Quotes;
 import dev.driftwood.invocation.host.Reports;
 import dev.driftwood.invocation.host.Shipping;
+import dev.driftwood.invocation.host.Tasks;
 import dev.driftwood.invocation.host.WorkerPool;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.Lodgings;
@@ -118,7 +121,9 @@ public final class InvocationService implements AutoCloseable {
         var store = new StoreEffects(cluster.store(), breaker, memory);
         var reuse = new Reuse(settings.reuse(), reuseBytes, transport, store, metrics);
         placement = new ChosenPolicy(settings.placement(), quotes, demand);
-        var handler = new EffectHandler(placement, shipping, workers, store, new Steps(homes, claims, closing), reuse);
+        var tasks = new Tasks(transport, memory);
+        var commits = new CommitProtocol(store, new Steps(homes, claims, closing));
+        var handler = new EffectHandler(placement, shipping, workers, store, commits, new Forks(tasks), reuse);
 
         functions = new FunctionService(
                 settings,
@@ -127,7 +132,7 @@ public final class InvocationService implements AutoCloseable {
                 new CompilerMemory(settings.compilerBytes(), memory),
                 habits::retainOnly,
                 metrics);
-        reports = new Reports(transport, cluster.maps(), claims);
+        reports = new Reports(transport, cluster.maps(), claims, tasks);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,
@@ -153,6 +158,7 @@ public final class InvocationService implements AutoCloseable {
 
         cluster.groups().register(new HomeMachine());
         shipping.deliverTo(host);
+        tasks.startOn(host);
         measure(metrics, memory, workers);
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK.toNanos(), TICK.toNanos(), TimeUnit.NANOSECONDS);
     }

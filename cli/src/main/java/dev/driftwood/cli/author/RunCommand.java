@@ -63,6 +63,7 @@ public final class RunCommand implements Callable<Integer> {
                     result.continuationBytes().get(i), describe(result.effects().get(i)));
         }
         switch (result.outcome()) {
+            case Outcome.Returned _ -> throw new IllegalStateException("only a task returns");
             case Outcome.Succeeded(var stdout, var stderr) -> {
                 System.err.print(stderr);
                 System.out.print(stdout);
@@ -90,6 +91,7 @@ public final class RunCommand implements Callable<Integer> {
             case Effect.Stat(var key) -> "stat " + key;
             case Effect.Read read -> "read " + read.key() + ", " + read.length() + " bytes at " + read.offset();
             case Effect.Refetch(var read) -> describe(read);
+            case Effect.Fork(int tasks) -> "fork " + tasks + " tasks";
             case Effect.List list -> "list " + list.prefix();
             case Effect.Write write -> "write " + write.key();
             case Effect.Append append -> "append " + append.key();

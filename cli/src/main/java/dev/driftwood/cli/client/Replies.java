@@ -45,7 +45,8 @@ final class Replies {
             var hops = new Table("EFFECT", "OBJECT", "PLACEMENT", "RESUMED ON", "CONTINUATION");
             for (InvocationReply.Hop hop : reply.trace()) {
                 String moved = hop.placement().equals("ship") ? hop.continuationBytes() + " bytes" : "stayed";
-                hops.add(hop.effect(), hop.key(), hop.placement(), hop.node(), moved);
+                String branch = hop.task() == 0 ? "" : "  task " + hop.task() + ": ";
+                hops.add(branch + hop.effect(), hop.key(), hop.placement(), hop.node(), moved);
             }
             System.out.println();
             hops.print();

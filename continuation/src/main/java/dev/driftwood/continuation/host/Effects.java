@@ -18,7 +18,10 @@ final class Effects {
     private int performed;
     private long writtenBytes;
 
-    Effects(Limits limits, Reservation reservation, int performed, long writtenBytes) {
+    private boolean isTask;
+
+    Effects(Limits limits, Reservation reservation, int performed, long writtenBytes, boolean isTask) {
+        this.isTask = isTask;
         this.limits = limits;
         this.reservation = reservation;
         this.performed = performed;
@@ -33,6 +36,22 @@ final class Effects {
         return writtenBytes;
     }
 
+    boolean isTask() {
+        return isTask;
+    }
+
+    void becomeTask() {
+        isTask = true;
+        performed = 0;
+    }
+
+    void countTasks(int effects) {
+        if (effects > limits.effects() - performed) {
+            throw tooManyEffects();
+        }
+        performed += effects;
+    }
+
     /** The next effect asked for is the one that this answers, since nothing has changed since it was suspended. */
     void deliver(Answer answer) {
         arrived = answer;
@@ -41,6 +60,9 @@ final class Effects {
     Answer perform(Effect effect) {
         if (arrived == null) {
             requireAnotherEffect();
+            if (effect instanceof Effect.Mutation) {
+                requireWritable(0);
+            }
             throw new Suspension(effect);
         }
         performed++;
@@ -74,6 +96,10 @@ final class Effects {
     }
 
     void requireWritable(long bytes) {
+        if (isTask) {
+            throw new Failure(
+                    Failed.REJECTED, "a task may only read; let it return its bytes, and write them afterwards");
+        }
         if (bytes < 0 || bytes > limits.writtenBytes() - writtenBytes) {
             throw new Failure(Failed.WRITE_LIMIT, "it writes more than " + limits.writtenBytes() + " bytes");
         }
@@ -81,8 +107,12 @@ final class Effects {
 
     private void requireAnotherEffect() {
         if (performed >= limits.effects()) {
-            throw new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
+            throw tooManyEffects();
         }
+    }
+
+    private Failure tooManyEffects() {
+        return new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
     }
 
     private Answer take(Answer answer) {

@@ -31,6 +31,15 @@ final class Entropy {
         return seen;
     }
 
+    /** Each task of a fork draws its own numbers. */
+    void branch(int task) {
+        randomState ^= Long.rotateLeft(0xD1B5_4A32_D192_ED03L * (task + 1), 29);
+    }
+
+    void noteSeenByTask(boolean wasSeen) {
+        seen |= wasSeen;
+    }
+
     long now() {
         seen = true;
         long now = clockNanos;

@@ -27,6 +27,7 @@ public final class Environment {
     final ReadAhead readAhead;
     final Views views;
     final Entropy entropy;
+    final Buffer joined;
     private final int outputLimit;
     private final Buffer stdout;
     private final Buffer stderr;
@@ -42,7 +43,8 @@ public final class Environment {
         this.arguments = owned.getArguments();
         this.reservation = reservation;
         this.memory = new GuestMemory(slot);
-        this.effects = new Effects(limits, reservation, owned.getEffects(), owned.getWrittenBytes());
+        this.effects = new Effects(limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
+        this.joined = new Buffer(reservation, owned.getJoined());
         this.descriptors = new Descriptors(owned.getDescriptorsMap(), reservation);
         this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());
         this.views = new Views(slot, effects, views);
@@ -67,6 +69,8 @@ public final class Environment {
                 .setStderr(stderr.copy())
                 .putAllDescriptors(descriptors.toWire())
                 .addAllWindows(readAhead.toWire())
+                .setIsTask(effects.isTask())
+                .setJoined(joined.copy())
                 .setEffects(effects.performed())
                 .setWrittenBytes(effects.writtenBytes())
                 .build();
@@ -74,7 +78,7 @@ public final class Environment {
 
     /** About the size of {@link #capture}, without copying anything. */
     public long ownedBytes() {
-        return arguments.size() + descriptors.bufferedBytes() + stdout.size() + stderr.size();
+        return arguments.size() + descriptors.bufferedBytes() + stdout.size() + stderr.size() + joined.size();
     }
 
     /** The pages that can travel as references to objects, ascending. */
@@ -104,6 +108,9 @@ public final class Environment {
 
     /** Saves the files that were left open, as a process's end would. It suspends like a host call. */
     public Outcome succeed() {
+        if (effects.isTask()) {
+            throw new Failure(Failed.EXIT, "a task exited instead of returning its result");
+        }
         for (OpenFile file : descriptors.files()) {
             try {
                 file.syncBeforeClosing(this);
@@ -112,6 +119,18 @@ public final class Environment {
             }
         }
         return new Outcome.Succeeded(stdout.text(), stderr.text());
+    }
+
+    /** What a task prints is added to what its parent has printed already. */
+    void becomeTask(int index) {
+        effects.becomeTask();
+        entropy.branch(index);
+        stdout.free();
+        stderr.free();
+    }
+
+    Outcome.Returned returning(ByteString result) {
+        return new Outcome.Returned(result, stdout.text(), stderr.text());
     }
 
     public Outcome fail(Failure failure) {

@@ -24,6 +24,9 @@ public final class Imports {
         yielding(SDK + "write_typed", "iiiiIiii:i", SdkCalls::writeTyped);
         yielding(SDK + "append", "iiiii:i", SdkCalls::append);
         yielding(SDK + "delete", "iiI:i", SdkCalls::delete);
+        yielding(SDK + "fork", "ii:i", ForkCalls::fork);
+        direct(SDK + "take_results", "i:", ForkCalls::takeResults);
+        direct(SDK + "return_from_task", "ii:", ForkCalls::returnFromTask);
         direct(SDK + "arguments", "ii:i", SdkCalls::arguments);
         direct(SDK + "describe", "ii:", SdkCalls::describe);
         direct(SDK + "close", "i:", SdkCalls::close);

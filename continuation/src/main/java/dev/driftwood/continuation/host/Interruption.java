@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
 
 /** The ways in which a host call does not return. They are control flow, so they have no stack trace. */
@@ -27,6 +28,20 @@ public abstract sealed class Interruption extends RuntimeException {
     public static final class Exit extends Interruption {
         Exit() {
             super("exited");
+        }
+    }
+
+    /** A task of a fork has its result. */
+    public static final class Return extends Interruption {
+        private final Outcome outcome;
+
+        Return(Outcome.Returned outcome) {
+            super("returned");
+            this.outcome = outcome;
+        }
+
+        public Outcome outcome() {
+            return outcome;
         }
     }
 

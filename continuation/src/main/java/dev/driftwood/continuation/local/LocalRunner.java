@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.local;
 
+import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.GuestThread;
@@ -12,6 +13,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.Usage;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +57,11 @@ public final class LocalRunner {
     }
 
     public Result run(Inputs inputs, Limits limits) {
-        return onGuestThread(() -> handle(function.start(inputs, limits, Supervisor.UNBOUNDED)));
+        var effects = new ArrayList<Effect>();
+        var sizes = new ArrayList<Integer>();
+        Step.Finished end = onGuestThread(
+                () -> new Handler(limits, effects, sizes).handle(function.start(inputs, limits, Supervisor.UNBOUNDED)));
+        return new Result(end.outcome(), end.usage(), effects, sizes);
     }
 
     /** For callers that drive a function by hand. What the work throws is thrown here. */
@@ -70,30 +76,62 @@ public final class LocalRunner {
         }
     }
 
-    private Result handle(Step first) {
-        var effects = new ArrayList<Effect>();
-        var sizes = new ArrayList<Integer>();
-        Step step = first;
-        while (step instanceof Step.Yielded yielded) {
-            if (!(yielded.effect() instanceof Effect.Refetch)) {
-                if (moving) {
-                    sizes.add(yielded.rest().encodedBytes());
-                    yielded = move(yielded.rest());
+    private final class Handler {
+        private final Limits limits;
+        private final List<Effect> effects;
+        private final List<Integer> sizes;
+
+        Handler(Limits limits, List<Effect> effects, List<Integer> sizes) {
+            this.limits = limits;
+            this.effects = effects;
+            this.sizes = sizes;
+        }
+
+        Step.Finished handle(Step first) {
+            Step step = first;
+            while (step instanceof Step.Yielded yielded) {
+                if (!(yielded.effect() instanceof Effect.Refetch)) {
+                    if (moving) {
+                        sizes.add(yielded.rest().encodedBytes());
+                        yielded = move(yielded.rest());
+                    }
+                    effects.add(yielded.effect());
                 }
-                effects.add(yielded.effect());
+                Answer answer = yielded.effect() instanceof Effect.Fork fork
+                        ? runInTurn(fork, yielded.rest())
+                        : objects.answer(yielded.effect());
+                step = yielded.rest().resume(answer);
             }
-            step = yielded.rest().resume(objects.answer(yielded.effect()));
+            if (step instanceof Step.Finished finished) {
+                return finished;
+            }
+            throw new IllegalStateException("the run was abandoned: " + step);
         }
-        if (step instanceof Step.Finished(var outcome, var usage)) {
-            return new Result(outcome, usage, effects, sizes);
+
+        private Answer runInTurn(Effect.Fork fork, Continuation parent) {
+            byte[] encoded = parent.encode();
+            Duration cpuLeft = limits.cpu().minus(parent.usage().cpu());
+            List<Step.Finished> ended = new ArrayList<>();
+            while (ended.size() < fork.tasks()
+                    && (ended.isEmpty() || ended.getLast().outcome() instanceof Outcome.Returned)) {
+                var task = new Answer.Task(ended.size(), cpuLeft.isNegative() ? Duration.ZERO : cpuLeft);
+                ended.add(handle(restore(encoded).rest().resume(task)));
+                cpuLeft = cpuLeft.minus(ended.getLast().usage().cpu());
+            }
+            return new Answer.Joined(ended);
         }
-        throw new IllegalStateException("the run was abandoned: " + step);
     }
 
     /** Restores before it closes, so that the instance is certainly another one. */
     private Step.Yielded move(Continuation here) {
         try (here) {
-            return (Step.Yielded) function.restore(MemorySegment.ofArray(here.encode()), Supervisor.UNBOUNDED);
+            return restore(here.encode());
+        }
+    }
+
+    private Step.Yielded restore(byte[] encoded) {
+        try {
+            return (Step.Yielded) function.restore(MemorySegment.ofArray(encoded), Supervisor.UNBOUNDED);
         } catch (InvalidContinuationException e) {
             throw new IllegalStateException("a continuation that was just encoded was rejected", e);
         }

@@ -12,6 +12,7 @@ import dev.driftwood.continuation.engine.Trap;
 import dev.driftwood.continuation.host.Environment;
 import dev.driftwood.continuation.host.Interruption.Exit;
 import dev.driftwood.continuation.host.Interruption.Failure;
+import dev.driftwood.continuation.host.Interruption.Return;
 import dev.driftwood.continuation.host.Interruption.Suspension;
 import dev.driftwood.continuation.memory.MemoryRefused;
 import dev.driftwood.continuation.memory.Reservation;
@@ -37,12 +38,12 @@ final class Run {
     private static final byte[] NO_STACK = {};
 
     final Program program;
-    final Limits limits;
     final Sandbox sandbox;
     final Environment environment;
     final Reservation reservation;
     private final Supervisor supervisor;
 
+    Limits limits;
     Waiting waiting = new Exiting();
     byte[] stack = NO_STACK;
     long cpuNanos;
@@ -79,6 +80,12 @@ final class Run {
     }
 
     Step resume(Answer answer) {
+        if (answer instanceof Answer.Task task) {
+            limits = limits.withCpu(task.cpuLimit());
+            cpuNanos = 0;
+        } else if (answer instanceof Answer.Joined joined) {
+            cpuNanos += joined.cpu().toNanos();
+        }
         environment.deliver(answer);
         return supervised(() -> {
             if (waiting instanceof InCall(var importIndex, var arguments)) {
@@ -188,6 +195,8 @@ final class Run {
             step = pause(suspension.effect());
         } catch (Failure failure) {
             step = finish(environment.fail(failure));
+        } catch (Return returned) {
+            step = finish(returned.outcome());
         } catch (Trap trap) {
             step = ended(trap);
         } catch (MemoryRefused _) {

@@ -54,6 +54,7 @@ class DifferentialTest {
         return IntStream.rangeClosed(1, choices)
                 .mapToObj(count -> runner.run("{\"argv\": " + Collections.nCopies(count, "\"\"") + "}"))
                 .map(result -> switch (result.outcome()) {
+                    case Outcome.Returned _ -> throw new AssertionError("no program here forks");
                     case Outcome.Succeeded(var _, var logged) -> logged + "ended";
                     case Outcome.Failed(var code, var _, var logged) ->
                         logged.replaceAll("(?s)\n?    at .*", "")

@@ -576,7 +576,7 @@ components:
     Hop:
       type: object
       additionalProperties: false
-      required: [effect, key, node, placement, continuation_bytes, at_micros]
+      required: [effect, key, node, placement, continuation_bytes, at_micros, task]
       properties:
         effect: {type: string}
         key: {type: string}
@@ -584,6 +584,9 @@ components:
         placement: {enum: [local, ship, pull]}
         continuation_bytes: {type: integer, description: "Exact if it was shipped, and otherwise an estimate"}
         at_micros: {type: integer, description: "When it resumed, since the attempt began"}
+        task:
+          type: integer
+          description: Which task of a fork made it, from 1, or 0 for the function itself. A fork's own hop follows its tasks'
 
     Activity:
       type: object

@@ -12,13 +12,18 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Luggage;
 import dev.driftwood.invocation.wire.Prefix;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.TaskEnding;
+import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One try at an invocation, while it is on this node. It belongs to the thread that handles its effects. */
+/**
+ * One try at an invocation, or at one task of its fork, while it is on this node. It belongs to the thread that handles its
+ * effects.
+ */
 public final class Attempt {
     /** These keep an ending within one log entry. A function's own limit does the same for its result. */
     private static final int MAX_LOG_CHARS = 8 * 1024;
@@ -35,6 +40,7 @@ public final class Attempt {
     private boolean reused;
     private Optional<String> fallbackReason = Optional.empty();
     private @Nullable HeldWrite held;
+    private volatile @Nullable TaskOrder task;
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -71,6 +77,7 @@ public final class Attempt {
             attempt.lead(luggage.getLeading().toBuilder());
         }
         attempt.reused = luggage.getReused();
+        attempt.task = luggage.hasTask() ? luggage.getTask() : null;
         return attempt;
     }
 
@@ -83,7 +90,27 @@ public final class Attempt {
         if (isAccepted()) {
             luggage.setNumber(number().toWire());
         }
+        task().ifPresent(luggage::setTask);
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
+    }
+
+    /** One run of a task of the fork that this attempt has come to. */
+    Attempt branch(TaskOrder order) {
+        var branched = new Attempt(null, request, history.branch(order.getIndex()), journey.branch(order));
+        branched.task = order;
+        return branched;
+    }
+
+    /** Call it for each task in turn. */
+    void join(int index, TaskEnding ended) {
+        history.join(ended.getHistory());
+        ended.getLookUpsList().forEach(this::lookedUp);
+        journey.join(index, ended.getTraceList(), ended.getCpuNanos());
+    }
+
+    /** Present if it is a task. A task has no number, and deals only with its parent. Any thread may ask. */
+    public Optional<TaskOrder> task() {
+        return Optional.ofNullable(task);
     }
 
     /** Makes it gather a prefix for identical invocations. Call it before the function starts. */
@@ -120,6 +147,8 @@ public final class Attempt {
         if (leading != null && leading.getLookUpsCount() < MAX_SHARED_LOOK_UPS) {
             leading.addLookUps(key);
         }
+        task().filter(order -> order.getLookUpsCount() < MAX_SHARED_LOOK_UPS)
+                .ifPresent(order -> task = order.toBuilder().addLookUps(key).build());
     }
 
     /** Hands over the prefix, if it leads and this step ends it. */
@@ -214,6 +243,7 @@ public final class Attempt {
                 .setCpuMicros(journey.cpuNanos() / 1000)
                 .setReused(reused);
         switch (outcome) {
+            case Outcome.Returned _ -> throw new IllegalStateException("only a task returns");
             case Outcome.Succeeded(var stdout, var _) -> ending.setResult(stdout);
             case Outcome.Failed(var code, var message, var _) ->
                 ending.setFault(Fault.newBuilder()

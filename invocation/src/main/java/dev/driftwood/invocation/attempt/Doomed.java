@@ -6,9 +6,11 @@ import dev.driftwood.store.object.StoreException;
 
 /** No other attempt would do better, so the invocation should fail now. */
 final class Doomed extends Exception {
+    private static final String SLOW_ENGINE = "slow_engine";
+
     private final Fault fault;
 
-    private Doomed(Fault fault) {
+    Doomed(Fault fault) {
         super(fault.getMessage(), null, false, false);
         this.fault = fault;
     }
@@ -32,10 +34,15 @@ final class Doomed extends Exception {
         return outcome instanceof Outcome.Failed failed && failed.code().equals(Outcome.Failed.CPU_LIMIT);
     }
 
+    static boolean isForLackOfCpu(Fault fault) {
+        return fault.getCode().equals(Outcome.Failed.CPU_LIMIT)
+                || fault.getCode().equals(SLOW_ENGINE);
+    }
+
     /** As native code the function might have finished in time, so it is not blamed. */
     static Doomed slowEngine(String fallbackReason) {
         return of(
-                "slow_engine",
+                SLOW_ENGINE,
                 "it reached its CPU limit on the JVM engine, which ran it in place of native code because "
                         + fallbackReason,
                 false);

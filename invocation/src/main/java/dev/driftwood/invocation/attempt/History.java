@@ -16,6 +16,9 @@ import java.util.List;
  *
  * <p>While home holds intents that this attempt has not reached, answers come from those and not from the store. A
  * running digest of the effects shows at once if the function asks anything other than it did before.
+ *
+ * <p>Each task of a fork has a branch of the history. When the tasks have ended, what they saw is appended to the parent's
+ * history in the order of the tasks, just as if they had run in turn.
  */
 final class History {
     /** Of all intents together, so that any one fits in a log entry and all of them in a reply. */
@@ -26,6 +29,7 @@ final class History {
     }
 
     private final Deque<Intent> ahead;
+    private final ByteString branch;
     private Intent.Builder draft;
     private int step;
     private long mark;
@@ -33,6 +37,7 @@ final class History {
 
     History(PackedHistory packed) {
         ahead = new ArrayDeque<>(packed.getAheadList());
+        branch = packed.getBranch();
         draft = packed.getDraft().toBuilder();
         step = packed.getStep();
         mark = packed.getMark();
@@ -51,7 +56,32 @@ final class History {
                 .addAllAhead(ahead)
                 .setMark(mark)
                 .setBytes(bytes)
+                .setBranch(branch)
                 .build();
+    }
+
+    /** For a task of the fork that was last noted. If the parent is replaying, the task replays what it saw before. */
+    History branch(int task) {
+        ByteString name = Digests.of(draft.getDigest(), "task " + task, ByteString.EMPTY);
+        PackedHistory.Builder branched = PackedHistory.newBuilder()
+                .setStep(step)
+                .setBranch(name)
+                .setDraft(Intent.newBuilder().setDigest(name));
+        if (isReplaying()) {
+            branched.addAheadBuilder()
+                    .addAllObservations(ahead.getFirst().getObservationsList().stream()
+                            .filter(observation -> observation.getBranch().equals(name))
+                            .toList());
+        }
+        return new History(branched.build());
+    }
+
+    /** Call it for each task in turn. */
+    void join(PackedHistory task) {
+        bytes += task.getBytes();
+        if (isWhole()) {
+            draft.addAllObservations(task.getDraft().getObservationsList());
+        }
     }
 
     /** This history, not yet begun, once it has come as far as another run did before its first write. */
@@ -78,11 +108,13 @@ final class History {
             draft.setPreviousWriteVersion(written.version());
         }
         ByteString recorded = Recordings.record(answer);
-        bytes += recorded.size() + draft.getDigest().size() + Long.BYTES;
+        bytes += recorded.size() + draft.getDigest().size() + branch.size() + Long.BYTES;
         // Past the limit no write will be allowed, but a function that only reads can do without its history.
         if (isWhole()) {
-            draft.addObservations(
-                    Observation.newBuilder().setDigest(draft.getDigest()).setAnswer(recorded));
+            draft.addObservations(Observation.newBuilder()
+                    .setDigest(draft.getDigest())
+                    .setAnswer(recorded)
+                    .setBranch(branch));
         }
         return answer;
     }

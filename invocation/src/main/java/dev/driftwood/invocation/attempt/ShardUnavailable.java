@@ -8,12 +8,16 @@ final class ShardUnavailable extends RuntimeException {
     private final Blocked blocked;
 
     ShardUnavailable(String name, KeyHash key, boolean isWrite) {
-        super(null, null, false, false);
-        blocked = Blocked.newBuilder()
+        this(Blocked.newBuilder()
                 .setName(name)
                 .setKeyHash(key.value())
                 .setIsWrite(isWrite)
-                .build();
+                .build());
+    }
+
+    ShardUnavailable(Blocked blocked) {
+        super(null, null, false, false);
+        this.blocked = blocked;
     }
 
     Blocked blocked() {

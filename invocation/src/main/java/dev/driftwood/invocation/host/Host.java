@@ -136,6 +136,21 @@ public final class Host implements Recovery.Runner {
         return true;
     }
 
+    /** Restores the task's copy before it returns, so the encoded form is only borrowed. */
+    void startTask(Attempt task, MemorySegment encoded) {
+        Visit visit = visit(task);
+        try {
+            Step copy = modules.load(task.request().getCode()).function().restore(encoded, visit.lodger());
+            welcome(visit, _ -> copy);
+        } catch (InvalidModuleException | InvalidContinuationException e) {
+            throw new IllegalStateException("a function that is running here could not be copied", e);
+        }
+    }
+
+    boolean hasRoom() {
+        return admission.hasRoom();
+    }
+
     private Visit visit(Attempt attempt) {
         return new Visit(attempt, lodgings.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes));
     }

@@ -10,10 +10,12 @@ import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.Gateways;
+import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Numbers;
+import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.WireNumber;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,7 +28,7 @@ import java.util.stream.Collectors;
 /**
  * Tells homes which attempts are alive on this node. All of a home's replicas hear it, so that a new leader knows at
  * once. Most invocations end before their first report is due, and cost nothing. One that started early has to claim its
- * acceptance first.
+ * acceptance first. A task of a fork tells its parent instead.
  */
 public final class Reports {
     static final Rpc<Numbers, Numbers> ALIVE =
@@ -37,11 +39,13 @@ public final class Reports {
     private final Transport transport;
     private final MapCache maps;
     private final Gateways gateways;
+    private final TaskRunner tasks;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> evicted = ConcurrentHashMap.newKeySet();
 
-    public Reports(Transport transport, MapCache maps, Gateways gateways) {
+    public Reports(Transport transport, MapCache maps, Gateways gateways, TaskRunner tasks) {
+        this.tasks = tasks;
         this.transport = transport;
         this.maps = maps;
         this.gateways = gateways;
@@ -96,7 +100,13 @@ public final class Reports {
         if (!attempt.journey().takeReport(INTERVAL)) {
             return;
         }
-        if (attempt.isAccepted()) {
+        if (attempt.task().isPresent()) {
+            Thread.startVirtualThread(() -> {
+                if (!tasks.report(attempt, TaskReport.newBuilder())) {
+                    visit.cancel();
+                }
+            });
+        } else if (attempt.isAccepted()) {
             due.add(attempt.number());
         } else {
             Thread.startVirtualThread(() -> claim(visit));

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.wire.Luggage;
+import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TracedHop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Journey {
     private Leg leg;
     private boolean hasMovedOnThisLeg;
     private boolean isAwaited;
+    private final boolean stays;
 
     /** The size of the continuation that has just arrived, until it has resumed. Otherwise 0. */
     private int arrivedBytes;
@@ -62,6 +64,8 @@ public final class Journey {
         cpuNanos = luggage.getCpuNanos();
         leg = luggage.hasLeg() ? Leg.unpack(luggage.getLeg()) : Leg.START;
         hasMovedOnThisLeg = arrivedBytes > 0;
+        stays = luggage.getTask().getStays();
+        isAwaited = luggage.getTask().getIsAwaited();
     }
 
     public static Journey begin(Stop here, String code) {
@@ -70,6 +74,28 @@ public final class Journey {
 
     public static Journey arrive(Stop here, Luggage luggage, int continuationBytes) {
         return new Journey(here, luggage.getRequest().getCode().getHash(), luggage, continuationBytes);
+    }
+
+    /** For a task, which sets out from where its parent is now. */
+    public Journey branch(TaskOrder order) {
+        long now = elapsedMicros();
+        Luggage start = Luggage.newBuilder()
+                .setTask(order)
+                .setLeg(Leg.TASK.pack())
+                .setElapsedMicros(now)
+                .setReportedAtMicros(now)
+                .build();
+        return new Journey(here, code, start, 0);
+    }
+
+    /** Takes in a task that has ended. Its CPU time is the parent's, but teaches nothing about the parent's own leg. */
+    public void join(int task, List<TracedHop> hops, long taskCpuNanos) {
+        // Some room is left for the parent's own last hops.
+        hops.stream()
+                .limit(Math.max(0, MAX_HOPS * 7 / 8 - trace.size()))
+                .forEach(hop -> trace.add(hop.toBuilder().setTask(task + 1).build()));
+        cpuNanos += taskCpuNanos;
+        leg = leg.afterCharging(taskCpuNanos);
     }
 
     public Luggage.Builder pack() {
@@ -142,7 +168,7 @@ public final class Journey {
     }
 
     boolean mayMove() {
-        return !hasMovedOnThisLeg;
+        return !hasMovedOnThisLeg && !stays;
     }
 
     public void refusedBy(NodeId other) {

@@ -28,13 +28,18 @@ public record Leg(
         READ,
         LIST,
         WRITE,
-        DELETE;
+        DELETE,
+        /** What the parent does once its tasks have ended. */
+        FORK,
+        /** What a task does before its first effect. */
+        TASK;
 
         static Kind of(Effect effect) {
             return switch (effect) {
                 case Effect.Open _ -> OPEN;
                 case Effect.Stat _ -> STAT;
                 case Effect.Read _, Effect.Refetch _ -> READ;
+                case Effect.Fork _ -> FORK;
                 case Effect.List _ -> LIST;
                 case Effect.Write _, Effect.Append _ -> WRITE;
                 case Effect.Delete _ -> DELETE;
@@ -47,6 +52,13 @@ public record Leg(
         return effect instanceof Effect.Read read
                 ? new Leg(kind, ordinal, read.key(), read.length(), read.objectBytes() - read.offset(), 0, cpuNanos)
                 : new Leg(kind, ordinal, effect.key(), 0, 0, 0, cpuNanos);
+    }
+
+    static final Leg TASK = new Leg(Kind.TASK, 0, "", 0, 0, 0, 0);
+
+    /** The same leg, once the function has been charged for work that was done elsewhere. */
+    Leg afterCharging(long cpuNanos) {
+        return new Leg(kind, ordinal, key, firstReadBytes, restOfObjectBytes, readBytes, cpuBeforeNanos + cpuNanos);
     }
 
     public boolean goesOnWith(Effect effect) {

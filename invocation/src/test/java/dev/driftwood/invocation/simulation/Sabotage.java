@@ -27,7 +27,9 @@ enum Sabotage {
     WRITE_BEFORE_LOOKING_FOR_THE_RECORD,
     APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,
     LET_THE_HOLDER_PROPOSE_ACCEPTANCE,
-    CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT;
+    CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT,
+    /** What a task saw does not join its parent's history. */
+    FORGET_WHAT_TASKS_SAW;
 
     /** The workloads that must each expose it. */
     Set<Workload> workloads() {
@@ -41,6 +43,7 @@ enum Sabotage {
                     APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,
                     LET_THE_HOLDER_PROPOSE_ACCEPTANCE,
                     CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT -> EnumSet.of(Workload.ROUTED);
+            case FORGET_WHAT_TASKS_SAW -> EnumSet.of(Workload.FORKING);
             default -> EnumSet.of(Workload.ACCEPTED_FIRST, Workload.STARTED_EARLY, Workload.SPLITTING);
         };
     }

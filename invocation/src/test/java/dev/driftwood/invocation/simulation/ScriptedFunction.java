@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /**
  * The worst kind of function for exactly-once: every answer decides what it does next, which key included. It is
@@ -26,6 +27,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
     /** What it says that it has computed for each line of its diary, which is about one and a half turns. */
     private static final Duration CPU_FOR_EACH_LINE = Duration.ofMillis(150);
 
+    /** In place of the number of effects left. A task opens one key, and returns what it saw. */
+    private static final int IN_A_TASK = -100;
+
     private static final int MAX_EFFECTS = 9;
 
     static Step start(String id, List<String> keys, long seed) {
@@ -35,6 +39,20 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
 
     @Override
     public Step resume(Answer answer) {
+        if (answer instanceof Answer.Task task) {
+            String key = keys.get(Math.floorMod(state + task.index(), keys.size()));
+            return yielded(id, keys, new SplittableRandom(state), IN_A_TASK + 1, new Effect.Open(key), "");
+        }
+        if (effectsLeft == IN_A_TASK) {
+            String line = "opened " + effect.key() + " " + ((Answer.Found) answer).version() + "\n";
+            return new Step.Finished(new Outcome.Returned(ByteString.copyFromUtf8(line), "", ""), usageAfter(line));
+        }
+        if (answer instanceof Answer.Joined(var tasks)) {
+            String lines = tasks.stream()
+                    .map(task -> ((Outcome.Returned) task.outcome()).result().toStringUtf8())
+                    .collect(Collectors.joining());
+            return next(id, keys, new SplittableRandom(state * 31 + lines.hashCode()), effectsLeft, diary + lines);
+        }
         long seen = switch (answer) {
             case Answer.Written _ when effect instanceof Effect.Write write && write.isBlind() -> 0;
             case Answer.Found found -> found.version();
@@ -67,6 +85,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
             var put = new Effect.Write(
                     keys.getFirst(), text(id, effectsLeft), new Condition.Always(), Optional.empty(), true);
             return yielded(id, keys, random, effectsLeft, put, diary);
+        }
+        if (id.contains("-forks") && random.nextInt(3) == 0) {
+            return yielded(id, keys, random, effectsLeft, new Effect.Fork(1 + random.nextInt(4)), diary);
         }
         String key = keys.get(random.nextInt(keys.size()));
         Effect effect = random.nextBoolean() ? new Effect.Open(key) : new Effect.Append(key, text(id, effectsLeft));

@@ -14,7 +14,9 @@ import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.CommitProtocol;
 import dev.driftwood.invocation.attempt.EffectHandler;
+import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.home.BlockedSends;
@@ -35,6 +37,7 @@ import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.TaskReport;
 import dev.driftwood.invocation.wire.Verdict;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
@@ -61,6 +64,7 @@ final class SimulatedNode implements Recovery.Runner {
     private final ShardCircuitBreaker breaker;
     private final BlockedSends blockedSends;
     private final Homes homes;
+    private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
     private final Recovery.Surroundings surroundings;
     private final Map<ShardId, Recovery> recoveries = new HashMap<>();
@@ -81,12 +85,14 @@ final class SimulatedNode implements Recovery.Runner {
         homes = new Homes(world.homes);
         var closing = new Closing(homes, world.store);
         var store = new StoreEffects(world.store, breaker, new Budget("reads", 1 << 20));
+        forkedTasks = new SimulatedTasks(world, this::run);
         handler = new EffectHandler(
                 this::choose,
                 this::ship,
                 this::compute,
                 store,
-                new Steps(homes, this::claim, closing),
+                new CommitProtocol(store, new Steps(homes, this::claim, closing)),
+                new Forks(forkedTasks),
                 (_, _, _) -> {});
         surroundings = new Recovery.Surroundings(homes, closing, breaker, this, _ -> {}, tasks, world.time::now);
     }
@@ -152,7 +158,7 @@ final class SimulatedNode implements Recovery.Runner {
     private Optional<Acceptance> claim(Request request, FirstStep first) {
         world.time.sleep(world.network.latency());
         if (world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE && first.hasFinalWrite()) {
-            return Optional.of(new Send(homes, request).claim(first));
+            return Optional.of(new Send(homes, request, () -> false).claim(first));
         }
         for (SimulatedNode gateway : world.nodes) {
             Send send = gateway.sends.get(request.getSeed());
@@ -183,7 +189,9 @@ final class SimulatedNode implements Recovery.Runner {
 
     void reportTo(SimulatedNode holder) {
         for (Attempt attempt : attempts) {
-            if (attempt.isAccepted()) {
+            if (attempt.task().isPresent()) {
+                var _ = holder == this && forkedTasks.report(attempt, TaskReport.newBuilder());
+            } else if (attempt.isAccepted()) {
                 for (ShardId home : world.network.shards()) {
                     boolean goesOn = holder.recovery(home).heardFrom(attempt.number());
                     assertThat(goesOn || world.record.hasEnded(attempt.request()))

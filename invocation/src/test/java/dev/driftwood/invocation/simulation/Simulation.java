@@ -1,11 +1,17 @@
 package dev.driftwood.invocation.simulation;
 
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Allowance;
+import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.SplittableRandom;
 
@@ -22,6 +28,7 @@ abstract class Simulation {
     final SimulatedHomes homes;
     final RunRecord record;
     final SimulatedNode[] nodes;
+    final Map<Long, Queue<TaskReport>> inboxesByRun = new HashMap<>();
 
     Simulation(long seed, Workload workload, Sabotage sabotage, int nodeCount, int shardCount) {
         this.workload = workload;
@@ -60,6 +67,8 @@ abstract class Simulation {
     final Request request(String id, List<String> keys) {
         Request request = Request.newBuilder()
                 .setId(id)
+                .setCode(Code.newBuilder()
+                        .setLimits(Allowance.newBuilder().setCpuMillis(10_000).setEffects(1000)))
                 .setArguments(String.join(" ", keys))
                 .setSeed(random.nextLong())
                 .build();

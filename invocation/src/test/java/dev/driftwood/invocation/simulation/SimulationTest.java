@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.invocation.wire.Entry;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +30,7 @@ class SimulationTest {
     @EnumSource
     void everyPromiseHoldsWhateverFails(Workload workload) {
         long seeds = switch (workload) {
-            case SPLITTING, LONG_OUTAGE, FAILING_MACHINES -> Math.ceilDiv(SEEDS, 4);
+            case SPLITTING, FORKING, LONG_OUTAGE, FAILING_MACHINES -> Math.ceilDiv(SEEDS, 4);
             default -> SEEDS;
         };
         Map<String, Long> endings = new ConcurrentHashMap<>();

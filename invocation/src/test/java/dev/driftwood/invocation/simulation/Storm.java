@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.home.InvocationIds;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 /** A small cluster under a storm of faults, and then in the calm after it. */
 final class Storm extends Simulation {
     private static final List<String> KEYS = List.of("sim/a", "sim/b", "sim/c", "sim/d");
+    private static final String ERRATIC = "invocation-0";
     private static final int NODES = 3;
     private static final int SHARDS = 3;
     private static final int INVOCATIONS = 8;
@@ -39,7 +42,7 @@ final class Storm extends Simulation {
     }
 
     private String idOf(int number) {
-        String plain = "invocation-" + number;
+        String plain = "invocation-" + number + (workload == Workload.FORKING && number > 0 ? "-forks" : "");
         return workload == Workload.ROUTED && number >= PLAIN_AMONG_ROUTED
                 ? InvocationIds.routed(plain, KEYS.getFirst())
                 : plain;
@@ -77,7 +80,7 @@ final class Storm extends Simulation {
         if (workload == Workload.ACCEPTED_FIRST) {
             ids.forEach(network::deal);
             KEYS.forEach(network::deal);
-        } else if (workload != Workload.STARTED_EARLY) {
+        } else if (workload == Workload.SPLITTING || workload == Workload.ROUTED) {
             planSplits();
         }
         if (workload == Workload.ROUTED) {
@@ -93,13 +96,18 @@ final class Storm extends Simulation {
         }
         tick();
         time.run();
-        return record.check(_ -> calmSince);
+        List<Entry> entries = record.check(_ -> calmSince);
+        assertThat(entries)
+                .filteredOn(entry -> entry.getEnding().getFault().getCode().equals("replay_diverged"))
+                .as("only the erratic function diverges")
+                .allMatch(entry -> entry.getRequest().getId().equals(ERRATIC));
+        return entries;
     }
 
     /** One function in each run breaks the rule that functions are deterministic. */
     @Override
     long seedOfRun(Request request) {
-        return request.getId().equals("invocation-0") ? random.nextLong() : request.getSeed();
+        return request.getId().equals(ERRATIC) ? random.nextLong() : request.getSeed();
     }
 
     /** Crashes come between an effect and the resume, where they hurt most. */

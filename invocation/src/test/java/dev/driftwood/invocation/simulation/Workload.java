@@ -13,6 +13,8 @@ enum Workload {
      * have other arguments, and the ids are used again once they have expired.
      */
     ROUTED,
+    /** Half of the sends start first, and functions fork. */
+    FORKING,
     /** A steady load, and shards that lose their majority for much longer than the promised 30 seconds. */
     LONG_OUTAGE,
     /** Machines and racks fail, and the real witness logic decides which replicas may vote. */

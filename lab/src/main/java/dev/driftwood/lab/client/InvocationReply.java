@@ -12,8 +12,8 @@ import java.util.List;
 public record InvocationReply(int status, JsonNode json) {
     public record Write(String key, long version) {}
 
-    /** One effect, and the node on which the function resumed after it. */
-    public record Hop(String effect, String key, String node, String placement, long continuationBytes) {}
+    /** One effect, and the node on which the function resumed after it. Its task is 0 unless a fork's task made it. */
+    public record Hop(String effect, String key, String node, String placement, long continuationBytes, int task) {}
 
     static InvocationReply of(Response response) {
         boolean isJson = response.text().stripLeading().startsWith("{");
@@ -71,7 +71,8 @@ public record InvocationReply(int status, JsonNode json) {
                         hop.path("key").asText(""),
                         hop.path("node").asText(),
                         hop.path("placement").asText(),
-                        hop.path("continuation_bytes").asLong()))
+                        hop.path("continuation_bytes").asLong(),
+                        hop.path("task").asInt()))
                 .toList();
     }
 }

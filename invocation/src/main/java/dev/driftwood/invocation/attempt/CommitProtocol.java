@@ -1,0 +1,94 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.FinalWrite;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.store.object.PreparedWrite;
+import dev.driftwood.store.object.WriteId;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An attempt's side of exactly-once: its writes and its outcome. All that it must never do is write before home has granted
+ * the intent, unless home itself applies the write together with the outcome. {@code Ledger} has the argument.
+ */
+public record CommitProtocol(StoreEffects store, Steps steps) {
+    private static final Logger log = LoggerFactory.getLogger(CommitProtocol.class);
+
+    /** If the function may run on past this effect before it is saved, holds it and returns the answer to assume. */
+    Optional<Answer> tryHold(Attempt attempt, Effect effect) {
+        Optional<HeldWrite> held = effect instanceof Effect.Write write && attempt.mayRunAheadOf(write)
+                ? store.tryHold(write, Grants.of(attempt.request().getCode()))
+                : Optional.empty();
+        held.ifPresent(attempt::hold);
+        return held.map(HeldWrite::assumedAnswer);
+    }
+
+    Answer writeOnce(Attempt attempt, Effect.Mutation mutation) throws Doomed, Superseded, HomeUnreachable {
+        Optional<Answer> badName = StoreEffects.rejectBadName(mutation.key());
+        if (badName.isPresent()) {
+            return badName.get();
+        }
+        History history = attempt.history();
+        Intent intent = history.intent(mutation.key());
+        if (!history.isReplaying()) {
+            // An intent has to be settled, so one at a shard that is down would bind the invocation until it returns.
+            store.requireWritable(mutation.key());
+            steps.intend(attempt, intent);
+        }
+        WriteId id = attempt.number().write(history.step());
+        history.advance(intent);
+        return history.answer(() -> store.write(mutation, id, history.mark()));
+    }
+
+    /** The function did not end after its blind write, or home could not apply that, so it takes the ordinary way. */
+    void saveHeldWrite(Attempt attempt) throws Doomed, Superseded, HomeUnreachable {
+        try (HeldWrite held = attempt.takeHeldWrite().orElse(null)) {
+            if (held != null && !(writeOnce(attempt, held.write()) instanceof Answer.Written)) {
+                throw new Superseded("its function had run on past a write that was not saved");
+            }
+        }
+    }
+
+    /** Returns the ended entry, if its gateway has yet to hear of it. */
+    Optional<Entry> finish(Attempt attempt, Outcome outcome) throws Doomed, Superseded, HomeUnreachable {
+        if (attempt.history().isReplaying()) {
+            throw Doomed.endedEarly(outcome);
+        }
+        if (outcome instanceof Outcome.Failed failed) {
+            // The function chose its code, and must not be able to forge a line of the log with it.
+            log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
+        }
+        Ending ending = attempt.ending(outcome);
+        if (attempt.heldWrite().isPresent()
+                && finishWith(attempt, ending, attempt.heldWrite().get()) instanceof Steps.Finish.Ended(var entry)) {
+            return entry;
+        }
+        saveHeldWrite(attempt);
+        return steps.finish(attempt, ending, Optional.empty()) instanceof Steps.Finish.Ended(var entry)
+                ? entry
+                : Optional.empty();
+    }
+
+    private Steps.Finish finishWith(Attempt attempt, Ending ending, Effect.Write write)
+            throws Superseded, HomeUnreachable {
+        try (PreparedWrite prepared = store.prepare(write).orElse(null)) {
+            if (prepared == null) {
+                return new Steps.Finish.Denied();
+            }
+            var last = FinalWrite.newBuilder().setKey(write.key()).setPrepared(prepared.command());
+            Steps.Finish finish = steps.finish(attempt, ending, Optional.of(last.build()));
+            if (finish instanceof Steps.Finish.Ended) {
+                prepared.noteCommitted();
+            }
+            return finish;
+        }
+    }
+}

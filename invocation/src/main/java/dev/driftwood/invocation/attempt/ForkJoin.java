@@ -1,0 +1,188 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.TaskEnding;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the tasks of one fork, several at a time, and gives the answer that running them in turn would have given. It
+ * belongs to the parent's thread.
+ *
+ * <p><b>Why that is safe.</b> Tasks only read, and each starts from the same copy, so none can affect another. The parent
+ * takes each task's result together with the answers that led to it, from one run, and its next intent records them. A run
+ * that is lost or late has changed nothing, so the task is simply run again.
+ *
+ * <p><b>Why it cannot multiply the load.</b> The runs in flight are together allowed no more CPU time than the invocation
+ * has left. If one needs more than its share, the rest run one at a time with all that is left, so at most one limit's worth is
+ * ever wasted on that.
+ */
+final class ForkJoin {
+    private static final int MAX_RUNS_OF_A_TASK = 3;
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    private static final class Run {
+        final TaskOrder order;
+        long heardAt;
+
+        Run(TaskOrder order, long now) {
+            this.order = order;
+            heardAt = now;
+        }
+    }
+
+    private final Attempt parent;
+    private final TaskRunner.Copies copies;
+    private final NavigableSet<Integer> waiting = new TreeSet<>();
+    private final Map<Long, Run> running = new TreeMap<>();
+    private final NavigableMap<Integer, TaskEnding> ended = new TreeMap<>();
+    private final int[] losses;
+    private int width;
+    private long unallottedCpuNanos;
+    private long effectsLeft;
+    private long resultBytesLeft = Effect.Fork.MAX_BYTES_OF_ALL_RESULTS;
+
+    ForkJoin(Attempt parent, Effect.Fork fork, Limits limits, TaskRunner.Copies copies) {
+        this.parent = parent;
+        this.copies = copies;
+        IntStream.range(0, fork.tasks()).forEach(waiting::add);
+        losses = new int[fork.tasks()];
+        width = Math.min(fork.tasks(), copies.width());
+        unallottedCpuNanos = limits.cpu().toNanos() - parent.journey().cpuNanos();
+        effectsLeft = limits.effects();
+    }
+
+    Answer.Joined run() throws Doomed, Superseded {
+        while (!waiting.isEmpty() || !running.isEmpty()) {
+            while (!waiting.isEmpty() && running.size() < width) {
+                start(waiting.removeFirst());
+            }
+            Optional<TaskReport> report = copies.await(POLL);
+            // Reports may have queued while this thread was busy, and nobody is silent until they are heard.
+            for (; report.isPresent(); report = copies.await(Duration.ZERO)) {
+                hear(report.get());
+            }
+            long patience = copies.patience().toNanos();
+            for (Run run : List.copyOf(running.values())) {
+                if (copies.nanoTime() - run.heardAt > patience) {
+                    lose(run, "it fell silent");
+                }
+            }
+        }
+        return join();
+    }
+
+    private void start(int index) {
+        int shares = Math.min(width - running.size(), waiting.size() + 1);
+        TaskOrder order = copies.newOrder()
+                .setIndex(index)
+                .setCpuLimitNanos(Math.max(0, unallottedCpuNanos / shares))
+                .setStays(losses[index] == MAX_RUNS_OF_A_TASK - 1)
+                .setIsAwaited(parent.journey().isAwaited())
+                .build();
+        unallottedCpuNanos -= order.getCpuLimitNanos();
+        running.put(order.getRun(), new Run(order, copies.nanoTime()));
+        copies.start(parent.branch(order));
+    }
+
+    private void hear(TaskReport report) throws Doomed, Superseded {
+        Run run = running.get(report.getRun());
+        if (run == null) {
+            return;
+        }
+        run.heardAt = copies.nanoTime();
+        Fault fault =
+                report.hasDoomed() ? report.getDoomed() : report.getEnding().getFault();
+        if (Doomed.isForLackOfCpu(fault) && hadOnlyAShare()) {
+            stop(run);
+            waiting.add(run.order.getIndex());
+            width = 1;
+            return;
+        }
+        switch (report.getKindCase()) {
+            case ENDING -> end(run, report.getEnding());
+            case DOOMED -> throw new Doomed(report.getDoomed());
+            case BLOCKED -> throw new ShardUnavailable(report.getBlocked());
+            case STOPPED -> {
+                // The usual cause is a lack of memory, which the other tasks add to.
+                width = 1;
+                lose(run, report.getStopped());
+            }
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    private boolean hadOnlyAShare() {
+        return running.size() > 1 || unallottedCpuNanos > 0;
+    }
+
+    private void end(Run run, TaskEnding ending) throws Superseded {
+        if (!copies.tryKeep(ending.getSerializedSize())) {
+            throw new Superseded("this node has no memory for the results of its tasks");
+        }
+        int index = run.order.getIndex();
+        stop(run);
+        ended.put(index, ending);
+        unallottedCpuNanos -= ending.getCpuNanos();
+        effectsLeft -= ending.getEffects();
+        resultBytesLeft -= ending.getResult().size();
+        if (ending.hasFault()) {
+            // In turn, an earlier task might fail first, but no later one would run.
+            abandonFrom(index);
+        } else if (effectsLeft < 0 || resultBytesLeft < 0) {
+            // The parent fails when it adds them up.
+            abandonFrom(ended.lastKey());
+        }
+    }
+
+    private void abandonFrom(int index) {
+        waiting.tailSet(index).clear();
+        running.values().stream()
+                .filter(run -> run.order.getIndex() > index)
+                .toList()
+                .forEach(this::stop);
+    }
+
+    private void lose(Run run, String why) throws Superseded {
+        int index = run.order.getIndex();
+        if (++losses[index] == MAX_RUNS_OF_A_TASK) {
+            throw new Superseded("task " + index + " of its fork was lost again: " + why);
+        }
+        stop(run);
+        waiting.add(index);
+    }
+
+    private void stop(Run run) {
+        running.remove(run.order.getRun());
+        copies.forget(run.order);
+        unallottedCpuNanos += run.order.getCpuLimitNanos();
+    }
+
+    private Answer.Joined join() {
+        List<Step.Finished> tasks = new ArrayList<>();
+        for (TaskEnding ending : ended.values()) {
+            assert ended.containsKey(tasks.size()) : "no task before the last that counts is left out";
+            parent.join(tasks.size(), ending);
+            tasks.add(TaskEndings.decode(ending));
+            if (tasks.getLast().outcome() instanceof Outcome.Failed) {
+                break;
+            }
+        }
+        return new Answer.Joined(tasks);
+    }
+}

@@ -1,0 +1,54 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReport;
+import dev.driftwood.store.object.StoreException;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Both sides of a fork, for the {@link EffectHandler}. A task is an attempt that reports to its parent and not to home. */
+public record Forks(TaskRunner runner) {
+    /** Handles a task's effects, and returns its end unless it has moved on. */
+    interface TaskBody {
+        Optional<Step.Finished> run() throws Doomed, Superseded, HomeUnreachable;
+    }
+
+    /** A task meets a fork only as its first effect, since that is where it was copied. */
+    Answer answer(Attempt attempt, Effect.Fork fork, Continuation rest) throws Doomed, Superseded {
+        if (attempt.task().isPresent()) {
+            TaskOrder order = attempt.task().get();
+            return new Answer.Task(order.getIndex(), Duration.ofNanos(order.getCpuLimitNanos()));
+        }
+        try (TaskRunner.Copies copies =
+                runner.copy(attempt, rest).orElseThrow(() -> new Superseded("this node has no memory to fork it"))) {
+            return new ForkJoin(
+                            attempt, fork, Functions.limitsOf(attempt.request().getCode()), copies)
+                    .run();
+        }
+    }
+
+    /** Tells the parent whatever comes of the task on this node. */
+    void runTask(Attempt task, TaskBody body) {
+        TaskReport.Builder report = TaskReport.newBuilder();
+        try {
+            Optional<Step.Finished> end = body.run();
+            if (end.isEmpty()) {
+                return;
+            }
+            report.setEnding(TaskEndings.encode(task, end.get()));
+        } catch (Doomed doomed) {
+            report.setDoomed(doomed.fault());
+        } catch (ShardUnavailable unavailable) {
+            report.setBlocked(unavailable.blocked());
+        } catch (Superseded | HomeUnreachable | StoreException e) {
+            report.setStopped(String.valueOf(e.getMessage()));
+        }
+        var _ = runner.report(task, report);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReport;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Starts the tasks of forks on this node, and carries their reports back from wherever they have gone. */
+public interface TaskRunner {
+    /** Returns nothing if there is no memory for a copy of the continuation, which stays usable either way. */
+    Optional<Copies> copy(Attempt parent, Continuation rest);
+
+    /** Returns whether the parent still waits for this task, or may do. */
+    boolean report(Attempt task, TaskReport.Builder report);
+
+    /** One fork, as its parent sees it. Tasks that are still running when it is closed are no longer wanted. */
+    interface Copies extends AutoCloseable {
+        /** How many tasks there is room for at once. It is at least one. */
+        int width();
+
+        /** An order with an address for its reports, which come to {@link #await}. */
+        TaskOrder.Builder newOrder();
+
+        void start(Attempt task);
+
+        /** Reports from this run are no longer wanted. */
+        void forget(TaskOrder order);
+
+        Optional<TaskReport> await(Duration patience);
+
+        /** Whether there is memory to keep a result of this size until the fork is closed. */
+        boolean tryKeep(long bytes);
+
+        /** How long a task may be silent before it is taken to be lost. */
+        Duration patience();
+
+        long nanoTime();
+
+        @Override
+        void close();
+    }
+}

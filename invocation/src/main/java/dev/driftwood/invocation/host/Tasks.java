@@ -1,0 +1,170 @@
+package dev.driftwood.invocation.host;
+
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.attempt.TaskRunner;
+import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReceipt;
+import dev.driftwood.invocation.wire.TaskReport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The forks whose parents wait on this node, and the way that tasks here report to theirs. Thread-safe. */
+public final class Tasks implements TaskRunner {
+    private static final Rpc<TaskReport, TaskReceipt> REPORT =
+            Rpc.of("task.report", Lane.CONTINUATION, TaskReport.parser(), TaskReceipt.parser());
+
+    private static final int MAX_AT_ONCE = 8;
+
+    /** The copies of one fork take at most this part of the node's budget, unless a single copy is larger. */
+    private static final int BUDGET_OVER_COPIES = 8;
+
+    /** Running a task again that is only slow to be heard would make a lagging node lag more. */
+    private static final int LAGS_IN_PATIENCE = 8;
+
+    private final Transport transport;
+    private final Budget memory;
+    private final Map<Long, BlockingQueue<TaskReport>> inboxesByRun = new ConcurrentHashMap<>();
+    private volatile @Nullable Host host;
+
+    public Tasks(Transport transport, Budget memory) {
+        this.transport = transport;
+        this.memory = memory;
+        transport.serve(REPORT, (report, _) -> {
+            BlockingQueue<TaskReport> inbox = inboxesByRun.get(report.getRun());
+            return TaskReceipt.newBuilder()
+                    .setIsWanted(inbox != null && inbox.add(report))
+                    .build();
+        });
+    }
+
+    public void startOn(Host node) {
+        host = node;
+    }
+
+    @Override
+    public Optional<Copies> copy(Attempt parent, Continuation rest) {
+        int size = rest.encodedBytes();
+        return memory.take(size, Deadline.after(Recovery.QUIET)).map(lease -> new EncodedCopies(rest, size, lease));
+    }
+
+    @Override
+    public boolean report(Attempt task, TaskReport.Builder report) {
+        TaskOrder order = task.task().orElseThrow();
+        try {
+            return transport
+                    .call(
+                            NodeId.parse(order.getParent()),
+                            REPORT,
+                            report.setRun(order.getRun()).build(),
+                            Deadline.after(Recovery.QUIET))
+                    .getIsWanted();
+        } catch (CallFailed _) {
+            // If the parent hears nothing more, it runs the task again.
+            return true;
+        }
+    }
+
+    private final class EncodedCopies implements Copies {
+        private final Host node = Objects.requireNonNull(host);
+        private final BlockingQueue<TaskReport> inbox = new LinkedBlockingQueue<>();
+        private final List<Long> runs = new ArrayList<>();
+        private final List<Budget.Lease> leases = new ArrayList<>();
+        private final ByteBuf buffer;
+        private final MemorySegment encoded;
+        private final long bytesOfACopy;
+
+        EncodedCopies(Continuation rest, int size, Budget.Lease lease) {
+            leases.add(lease);
+            bytesOfACopy = Math.max(size, rest.residentBytes());
+            buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
+            encoded = MemorySegment.ofBuffer(buffer.nioBuffer(0, size));
+            try {
+                rest.encodeTo(encoded);
+            } catch (RuntimeException e) {
+                close();
+                throw e;
+            }
+        }
+
+        @Override
+        public int width() {
+            return node.hasRoom()
+                    ? Math.clamp(memory.capacityBytes() / BUDGET_OVER_COPIES / bytesOfACopy, 1, MAX_AT_ONCE)
+                    : 1;
+        }
+
+        @Override
+        public TaskOrder.Builder newOrder() {
+            runs.add(ThreadLocalRandom.current().nextLong());
+            inboxesByRun.put(runs.getLast(), inbox);
+            return TaskOrder.newBuilder().setParent(transport.self().toString()).setRun(runs.getLast());
+        }
+
+        @Override
+        public void start(Attempt task) {
+            node.startTask(task, encoded);
+        }
+
+        @Override
+        public void forget(TaskOrder order) {
+            inboxesByRun.remove(order.getRun());
+        }
+
+        @Override
+        public Optional<TaskReport> await(Duration patience) {
+            try {
+                return Optional.ofNullable(inbox.poll(patience.toNanos(), TimeUnit.NANOSECONDS));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IllegalStateException("a parent was interrupted", e);
+            }
+        }
+
+        @Override
+        public boolean tryKeep(long bytes) {
+            Optional<Budget.Lease> lease = memory.take(Supervisor.HEAP_WEIGHT * bytes, Deadline.after(Recovery.QUIET));
+            lease.ifPresent(leases::add);
+            return lease.isPresent();
+        }
+
+        @Override
+        public Duration patience() {
+            return Recovery.QUIET.plus(node.lag().multipliedBy(LAGS_IN_PATIENCE));
+        }
+
+        @Override
+        public long nanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public void close() {
+            runs.forEach(inboxesByRun::remove);
+            leases.forEach(Budget.Lease::close);
+            buffer.release();
+        }
+    }
+}
