@@ -20,6 +20,7 @@ public enum FormatVersion {
     V7("555d140fa43f", "The catalog holds buckets, keys, functions and modules"),
     V8("913ac805e26b", "No format. The fingerprint now covers static fields"),
     V9("7e01c05aad66", "Asking a node what it waits for, and trusting its disk"),
+    V10("530a9d718a9e", "Final writes, routed ids and forks"),
     ;
 
     private final String fingerprint;
