@@ -39,10 +39,10 @@ void dw_picture_crop(dw_picture *picture, int left, int top, int width, int heig
  * Writes JPEG, WebP or PNG, as the key's extension says, with that content type and no metadata. A key without an
  * extension gets JPEG. The quality is from 1 to 100, or 0 for the usual one. The picture is yours to free.
  */
-dw_info dw_picture_save(const char *key, const dw_picture *picture, int quality);
+void dw_picture_save(const char *key, const dw_picture *picture, int quality);
 
 /* The same, and AVIF too. That encoder adds 2 MiB to a module, and a while to its deployment. */
-dw_info dw_picture_save_with_avif(const char *key, const dw_picture *picture, int quality);
+void dw_picture_save_with_avif(const char *key, const dw_picture *picture, int quality);
 
 void dw_picture_free(dw_picture *picture);
 

@@ -1,17 +1,16 @@
 // Lays out thumbnails of a list of photos in a grid.
 //
 // It learns the photos' names from its first read, so nothing could have routed it in advance. It then
-// forks, and each task goes to one photo's holder. The tiles come back as JPEG, which is about a sixth
-// of their pixels' size.
+// forks, and each task goes to one photo's holder.
 
 #include <driftwood.h>
 
 #include "io/arguments.h"
 #include "io/reader.h"
 #include "picture/encoding.h"
+#include "picture/grid.h"
 
-enum { MAX_PHOTOS = 64, MAX_LIST_BYTES = 128 << 10, MAX_TILE_SIDE = 1024 };
-enum { TILE_QUALITY = 95, BACKGROUND_GREY = 32 };
+enum { MAX_PHOTOS = MAX_TILES, MAX_LIST_BYTES = 128 << 10 };
 
 static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL};
 
@@ -43,24 +42,7 @@ static dw_bytes make_tile(size_t index, void *context) {
   const dw_json *name = album->names->first;
   while (index-- > 0) name = name->next;
   picture tile = picture_load(name->string, &album->framing);
-  buffer encoded = jpeg_encode(&tile, TILE_QUALITY);
-  return (dw_bytes){encoded.bytes, encoded.length};
-}
-
-// The grid is as square as it can be, and each tile is centred in its square cell.
-static picture lay_out(const dw_bytes tiles[], int count, int side) {
-  int columns = 1;
-  while (columns * columns < count) columns++;
-  int rows = (count + columns - 1) / columns;
-  picture sheet = picture_new(columns * side, rows * side, RGB);
-  memset(sheet.pixels, BACKGROUND_GREY, picture_stride(&sheet) * sheet.height);
-  for (int i = 0; i < count; i++) {
-    picture tile = jpeg_decode(&(buffer){.bytes = tiles[i].bytes, .length = tiles[i].length});
-    picture_draw(&sheet, &tile, i % columns * side + (side - tile.width) / 2,
-                 i / columns * side + (side - tile.height) / 2);
-    picture_free(&tile);
-  }
-  return sheet;
+  return tile_encode(&tile);
 }
 
 int main(void) {
@@ -72,7 +54,7 @@ int main(void) {
 
   album album = {read_list(source), framing};
   int count = album.names->count;
-  picture sheet = lay_out(dw_fork(count, make_tile, &album), count, framing.max_side);
+  picture sheet = grid_of_tiles(dw_fork(count, make_tile, &album), count, framing.max_side);
   buffer encoded = encoder->encode(&sheet, encoder->usual_quality);
   dw_put(output, encoded.bytes, encoded.length, encoder->content_type);
 

@@ -1,4 +1,5 @@
-// Makes a picture of one frame of a clip, or an animated one of a few seconds, reading only what those frames need.
+// Makes a picture of one frame of a clip, a sheet of several, or an animation of a few seconds, reading only what
+// those frames need.
 
 #include <driftwood.h>
 
@@ -7,6 +8,7 @@
 #include "io/output.h"
 #include "picture/animation.h"
 #include "picture/encoding.h"
+#include "picture/grid.h"
 
 enum { MAX_LENGTH_MS = 10000, MAX_FPS = 30, USUAL_FPS = 15, FOR_EVER = 0 };
 
@@ -47,11 +49,65 @@ static preview encode_moving(clip *excerpt, const framing *framing, int quality)
   return result;
 }
 
+typedef struct {
+  const char *source;
+  framing framing;
+  bool keyframe;
+  int count;
+  int64_t at_ms[MAX_TILES];
+} storyboard;
+
+static void read_times(storyboard *board) {
+  if (dw_has_arg("at_ms") || dw_has_arg("length_ms")) {
+    dw_fail("bad_arguments", "the argument \"frames_at_ms\" takes the place of \"at_ms\" and \"length_ms\"");
+  }
+  const dw_json *times = dw_arg("frames_at_ms", DW_ARRAY);
+  for (const dw_json *time = times->first; time != NULL && board->count < MAX_TILES; time = time->next) {
+    bool fits = time->type == DW_NUMBER && time->number >= 0 && time->number <= INT32_MAX;
+    if (!fits || time->number != (double)(int64_t)time->number) break;
+    board->at_ms[board->count++] = (int64_t)time->number;
+  }
+  if (board->count == 0 || (size_t)board->count != (size_t)times->count) {
+    dw_fail("bad_arguments", "the argument \"frames_at_ms\" must be a list of 1 to %d whole numbers", MAX_TILES);
+  }
+}
+
+static dw_bytes make_tile(size_t index, void *context) {
+  const storyboard *board = context;
+  clip_frame frame = (board->keyframe ? clip_keyframe : clip_still)(board->source, board->at_ms[index], &board->framing);
+  return tile_encode(&frame.picture);
+}
+
+static int64_t version_of(const char *key) {
+  dw_object object = dw_open(key);
+  int64_t version = dw_describe(object).version;
+  dw_close(object);
+  return version;
+}
+
+// Each frame is decoded by a task of its own. If the clip is replaced meanwhile, they start again, so that all
+// the frames are of one version.
+static preview encode_sheet(storyboard board, const picture_encoder *encoder, int quality) {
+  read_times(&board);
+  int64_t version;
+  dw_bytes *tiles = NULL;
+  do {
+    free(tiles);
+    version = version_of(board.source);
+    tiles = dw_fork(board.count, make_tile, &board);
+  } while (version_of(board.source) != version);
+  picture sheet = grid_of_tiles(tiles, board.count, board.framing.max_side);
+  preview result = {.width = sheet.width, .height = sheet.height, .frames = board.count};
+  result.encoded = encoder->encode(&sheet, quality);
+  return result;
+}
+
 int main(void) {
-  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "keyframe", "length_ms", "fps", "format", "quality",
+  DW_ALLOW_ARGS("source", "output", "max_side", "at_ms", "frames_at_ms", "keyframe", "length_ms", "fps", "format", "quality",
                 "live_state_kib");
   const char *source = key_argument("source"), *output = key_argument("output");
-  framing framing = {.max_side = dw_arg_integer("max_side", 1, MAX_OUTPUT_SIDE)};
+  bool is_sheet = dw_has_arg("frames_at_ms");
+  framing framing = {.max_side = dw_arg_integer("max_side", 1, is_sheet ? MAX_TILE_SIDE : MAX_OUTPUT_SIDE)};
   int64_t at_ms = dw_arg_integer_or("at_ms", 0, INT32_MAX, 0);
   bool keyframe = dw_arg_boolean_or("keyframe", false), moves = dw_has_arg("length_ms");
   int length_ms = dw_arg_integer_or("length_ms", 1, MAX_LENGTH_MS, 0), fps = dw_arg_integer_or("fps", 1, MAX_FPS, USUAL_FPS);
@@ -61,13 +117,24 @@ int main(void) {
   int quality = dw_arg_integer_or("quality", 1, 100, encoder->usual_quality);
   dw_live_state live = dw_live_state_fill();
 
-  preview made = moves ? encode_moving(clip_open(source, at_ms, keyframe, length_ms, fps), &framing, quality)
-                       : encode_still((keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing), encoder, quality);
+  preview made;
+  if (is_sheet) {
+    made = encode_sheet((storyboard){.source = source, .framing = framing, .keyframe = keyframe}, encoder, quality);
+  } else if (moves) {
+    made = encode_moving(clip_open(source, at_ms, keyframe, length_ms, fps), &framing, quality);
+  } else {
+    made = encode_still((keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing), encoder, quality);
+  }
   save_media(output, &made.encoded);
 
   dw_live_state_check(live);
-  printf("{\"at_ms\": %lld, \"width\": %d, \"height\": %d, \"bytes\": %zu", (long long)made.at_ms, made.width, made.height,
-         made.encoded.length);
+  printf("{");
+  if (is_sheet) {
+    printf("\"frames\": %d", made.frames);
+  } else {
+    printf("\"at_ms\": %lld", (long long)made.at_ms);
+  }
+  printf(", \"width\": %d, \"height\": %d, \"bytes\": %zu", made.width, made.height, made.encoded.length);
   if (moves) printf(", \"frames\": %d, \"length_ms\": %lld", made.frames, (long long)made.length_ms);
   printf("}");
 }

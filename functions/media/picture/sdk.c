@@ -62,21 +62,20 @@ void dw_picture_crop(dw_picture *self, int left, int top, int width, int height)
   *self = exported(part);
 }
 
-static dw_info save(const char *key, const dw_picture *self, int quality, const picture_encoder *const offered[]) {
+static void save(const char *key, const dw_picture *self, int quality, const picture_encoder *const offered[]) {
   if (quality < 0 || quality > 100) dw_fail("bad_arguments", "the quality must be from 1 to 100, or 0");
   const picture_encoder *encoder = encoder_for(key, NULL, offered);
   picture copy = copy_of_part(self, 0, 0, self->width, self->height);
   buffer encoded = encoder->encode(&copy, quality == 0 ? encoder->usual_quality : quality);
-  dw_info written = dw_write_typed(key, encoded.bytes, encoded.length, encoder->content_type);
+  dw_put(key, encoded.bytes, encoded.length, encoder->content_type);
   buffer_free(&encoded);
-  return written;
 }
 
-dw_info dw_picture_save(const char *key, const dw_picture *self, int quality) {
-  return save(key, self, quality, (const picture_encoder *[]){&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL});
+void dw_picture_save(const char *key, const dw_picture *self, int quality) {
+  save(key, self, quality, (const picture_encoder *[]){&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, NULL});
 }
 
-dw_info dw_picture_save_with_avif(const char *key, const dw_picture *self, int quality) {
+void dw_picture_save_with_avif(const char *key, const dw_picture *self, int quality) {
   const picture_encoder *offered[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, &AVIF_ENCODER, NULL};
-  return save(key, self, quality, offered);
+  save(key, self, quality, offered);
 }

@@ -32,7 +32,7 @@ class ContactSheetTest {
     }
 
     @Test
-    void visitsSixLargePhotosInTurnAndCarriesLittle() {
+    void visitsSixLargePhotosAndCarriesLittle() {
         List<String> photos =
                 IntStream.range(0, 6).mapToObj(i -> "b/" + i + ".jpg").toList();
         IntStream.range(0, 6).parallel().forEach(i -> Photos.write(bench.file(i + ".jpg"), i, 10L << 20));

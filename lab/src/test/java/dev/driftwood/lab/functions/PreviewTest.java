@@ -42,6 +42,16 @@ class PreviewTest {
         return bench.render("-i " + source + " -vf 'select=eq(n\\," + number + "),scale=" + size + "'");
     }
 
+    @Test
+    void severalFramesMakeASheet() {
+        preview("clip.mp4", "'max_side': 240, 'frames_at_ms': [2500, 40]");
+
+        Pixels expected = bench.render("-i clip.mp4 -filter_complex '[0]split[a][b];"
+                + "[a]select=eq(n\\,62),setpts=0,scale=240:160[left];[b]select=eq(n\\,1),setpts=0,scale=240:160[right];"
+                + "[left][right]hstack,pad=480:240:0:40:0x202020'");
+        bench.djpeg("out.jpg").assertLooksLike(expected);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 39, 40, 90, 130, 1559, 1599, 1600, 1640, 2500, 3999})
     void showsTheFrameThatIsOnScreenAtThatTime(int atMs) {
