@@ -8,7 +8,14 @@ RECIPES := $(dir $(firstword $(MAKEFILE_LIST)))
 FLAGS := -I. -Iinclude -Iinclude/dav1d -I$(RECIPES)single_thread -I$(RECIPES)vector -D_GNU_SOURCE -fno-math-errno
 include plain.mk
 
-$(SOURCES:.c=.o): config.h
+$(SOURCES:.c=.o): config.h | report_damage
+
+# Any bits are valid to an arithmetic decoder, so damage shows only where a tile ends: its data has run out, or some is
+# left that is not padding. dav1d looks for the first only between rows, and never for the second.
+ENDS_BADLY := ts->msac.cnt < -15 || (ts->msac.buf_pos < ts->msac.buf_end \&\& ts->msac.buf_end[-1] != 0)
+report_damage:
+	sed -i '/^int dav1d_decode_tile_sbrow(/,/^}/s/^    return 0;/    return t->by + sb_step >= ts->tiling.row_end \&\& ($(ENDS_BADLY));/' \
+	  src/decode.c
 
 %.8.c: %.c
 	printf '#define BITDEPTH 8\n#include "$<"\n' >$@

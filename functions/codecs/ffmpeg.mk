@@ -36,7 +36,7 @@ fit_wasi:
 report_damage:
 	sed -i 's/ret = matroska_resync(matroska, matroska->resync_pos);/return AVERROR_INVALIDDATA;/' libavformat/matroskadec.c
 	sed -i '/CRC mismatch/,/return 0/s/return 0/return AVERROR_INVALIDDATA/' libavformat/oggdec.c
-	sed -i -e '/^static int hls_decode_entry(/,/^}/s/^    return ctb_addr_ts;/    return more_data ? AVERROR_INVALIDDATA : ctb_addr_ts;/' \
+	sed -i -e 's/^ *return !end_of_slice_flag;/if (!end_of_slice_flag \&\& x0 + cb_size >= s->avctx->coded_width \&\& y0 + cb_size >= s->avctx->coded_height) return AVERROR_INVALIDDATA;\n&/' \
 	  -e 's/^    if (s->is_decoded) {/    if (s->ref \&\& !s->is_decoded) return AVERROR_INVALIDDATA;\n&/' $(call hevc,dec)
 
 # Each bit depth has its own copy of a decoder's inner loops. No encoder in use writes H.264 with 9, 12 or 14 bits, or
