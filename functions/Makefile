@@ -90,11 +90,14 @@ $(WASM)/media/%.o: media/%.c $(RULES) | $$(call prefixes,$$(INCLUDES_$$(*D)))
 $(WASM)/libmedia.a: $(MEDIA:%=$(WASM)/%)
 	rm -f $@ && llvm-ar-19 rcs $@ $^
 
+# dav1d keeps more on the stack than the SDK's usual 256 KiB.
+LARGE_STACK := -Wl,-z,stack-size=1048576
+
 $(BUILD)/functions/%.wasm: shipped/%.c $(WASM)/libmedia.a $(RULES) | $$(call prefixes,$$(CODECS_$$*))
 	mkdir -p $(@D)
 	echo "  wasm    $*" >&2
 	sdk/cc $(CFLAGS) $(patsubst %,-isystem %/include,$|) $< $(WASM)/libmedia.a \
-	  $(patsubst %,-L%/lib,$|) $(call libraries,$*) -o $@
+	  $(patsubst %,-L%/lib,$|) $(call libraries,$*) $(if $(filter dav1d,$(CODECS_$*)),$(LARGE_STACK)) -o $@
 	$(if $|,cat $(patsubst %,%/copyright,$|) >$(@D)/$*.copyright)
 
 # The picture library of the SDK is one archive, which holds its codecs too.

@@ -14,6 +14,15 @@ void reader_close(reader *self) {
   free(self->window);
 }
 
+void reader_widen(reader *self, size_t window_bytes) {
+  if (self->size <= (int64_t)self->window_capacity || self->size > (int64_t)window_bytes) return;
+  free(self->window);
+  self->window = allocate(self->size, 1);
+  self->window_capacity = self->size;
+  self->window_start = 0;
+  self->window_end = dw_read(self->object, 0, self->window, self->size);
+}
+
 size_t reader_borrow(reader *self, const uint8_t **bytes, size_t at_most) {
   if (self->position >= self->size) return 0;
   if (self->position < self->window_start || self->position >= self->window_end) {

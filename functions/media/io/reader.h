@@ -25,6 +25,9 @@ typedef struct {
 reader reader_open(const char *key, size_t window_bytes);
 void reader_close(reader *self);
 
+// For a format that jumps to and fro: reads the whole object at once, if it has at most so many bytes.
+void reader_widen(reader *self, size_t window_bytes);
+
 // Lends the next bytes, `at_most` of them, until the next call. Returns how many: 0 at the end.
 size_t reader_borrow(reader *self, const uint8_t **bytes, size_t at_most);
 

@@ -7,6 +7,9 @@
 // What an animation may have over all its frames, so that it ends within a function's CPU limit.
 enum { MAX_FRAMES = 4096, MAX_ANIMATION_SOURCE_PIXELS = 1 << 28, MAX_ANIMATION_OUTPUT_PIXELS = 1 << 26 };
 
+// A box with one unlimited side could otherwise ask for more than WebP, the strictest format, can hold.
+enum { MAX_ENCODED_SIDE = 16383 };
+
 // One rendition that is under way.
 typedef struct {
   rendition *rendition;
@@ -62,6 +65,10 @@ void decoding_start(decoding *self, const picture_header *header, uint32_t max_p
     out->plan = plan_resizing(header->width, header->height, header->orientation, &rendition->framing);
     rendition->width = header->orientation.transpose ? out->plan.height : out->plan.width;
     rendition->height = header->orientation.transpose ? out->plan.width : out->plan.height;
+    if (rendition->encoder != NULL && (rendition->width > MAX_ENCODED_SIDE || rendition->height > MAX_ENCODED_SIDE)) {
+      dw_fail("too_large", "%s would become %d x %d pixels, and the limit is %d to a side", self->source->key,
+              rendition->width, rendition->height, MAX_ENCODED_SIDE);
+    }
     if (header->frames > 1 && rendition->encoder == &WEBP_ENCODER) {
       out->animation = animation_new(rendition->quality, header->plays);
       animated_pixels += (uint64_t)out->plan.width * out->plan.height;

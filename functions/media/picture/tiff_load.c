@@ -4,7 +4,7 @@
 
 #include "picture/decoding.h"
 
-enum { MAX_ALLOCATION_BYTES = 400 << 20, MESSAGE_BYTES = 1024 };
+enum { MAX_ALLOCATION_BYTES = 400 << 20, MAX_HELD_BYTES = 256 << 20, MESSAGE_BYTES = 1024 };
 
 typedef struct {
   reader *source;
@@ -123,6 +123,8 @@ void tiff_load(reader *source, decoding *decoding) {
   TIFFRGBAImage image;
   if (!TIFFRGBAImageBegin(&image, self.file, true, self.complaint)) fail(&self);
   image.req_orientation = image.orientation;
+  // Planes may lie far apart in the file, and each strip needs all of them.
+  if (!image.isContig) reader_widen(source, MAX_HELD_BYTES);
 
   colour_model model = model_of(&self, &image);
   if (model == CMYK_MODEL || model == LAB_MODEL) image.put.contig = keep_samples;

@@ -173,6 +173,22 @@ class PictureFormatsTest {
         assertThat(thumbnail("s.avif").likenessDb(halved("photo.png " + meant))).isGreaterThan(SAME_COLOURS_DB);
     }
 
+    /** An encoder uses them only when it is given time, and they need more stack than a function usually has. */
+    @Test
+    void anAvifThatUsesTheRestorationFiltersIsRead() {
+        bench.shell("avifenc -s 3 --min 24 --max 24 -y 420 -a enable-restoration=1 photo.png s.avif");
+        thumbnail("s.avif").assertLooksLike(halved("photo.png"));
+    }
+
+    @Test
+    void aTiffWhosePlanesLieFarApartIsNotReadAgainForEachStrip() {
+        bench.shell("convert photo.png -resize 400% -interlace Plane -define tiff:rows-per-strip=1 planes.tif");
+        var ran = attempt("planes.tif", "out.png");
+        assertThat(ran.bytesRead()).isLessThan(2L * bench.read("planes.tif").length);
+        onWhite("out.png").assertLooksLike(halved("photo.png"));
+        bench.shell("rm planes.tif");
+    }
+
     @Test
     void aTiffIsTurnedUpright() {
         bench.shell("convert photo.png -orient RightTop s.tif");
@@ -249,6 +265,18 @@ class PictureFormatsTest {
         attempt("cut", "never.webp").assertFailedWithoutWriting("bad_media", "b/cut", "truncated");
         bench.derive(source, "garbled", file -> Forgery.garbled(file, 0.01));
         attempt("garbled", "never.webp").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
+    }
+
+    /** Any bits are valid to an arithmetic decoder. Only where they end shows the damage. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5, 0.7})
+    void aHeicOrAvifThatIsGarbledInItsPixelsFails(double from) {
+        bench.write("s.heic", tiles().write(3, 384, 256));
+        bench.shell("avifenc -s 9 --min 8 --max 8 photo.png s.avif");
+        for (String source : List.of("s.heic", "s.avif")) {
+            bench.derive(source, "garbled", file -> Forgery.garbled(file, from));
+            attempt("garbled", "never").assertFailedWithoutWriting("bad_media", "b/garbled", "corrupt");
+        }
     }
 
     @Test
