@@ -8,7 +8,7 @@ import java.util.function.DoubleSupplier;
 /** Two measurements taken alternately, so that whatever else the machine is doing weighs on both. */
 public record Ratio(String unit, List<Double> numerators, List<Double> denominators) {
     /** Rounds that end within the warm-up are thrown away. */
-    static Ratio alternating(
+    public static Ratio alternating(
             String unit, Duration warmUp, int rounds, DoubleSupplier numerator, DoubleSupplier denominator) {
         var ratio = new Ratio(unit, new ArrayList<>(), new ArrayList<>());
         long warmAt = System.nanoTime() + warmUp.toNanos();

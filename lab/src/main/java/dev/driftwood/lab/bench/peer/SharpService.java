@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharpService implements AutoCloseable {
     private static final int NGINX_PORT = 7402;
     private static final int SHARP_PORT = 7403;
-    private static final List<String> SOURCES = List.of("package.json", "server.mjs");
+    private static final List<String> SOURCES = List.of("package.json", "server.mjs", "timer.mjs");
 
     /** What server.mjs is told. */
     private record Settings(
@@ -152,7 +152,7 @@ public final class SharpService implements AutoCloseable {
         return URI.create("http://" + URI.create("//" + node.peerAddress()).getHost() + ":" + NGINX_PORT);
     }
 
-    private static Path home() {
+    static Path home() {
         return Checkout.root().resolve("build/sharp");
     }
 }
