@@ -35,6 +35,10 @@ below its reserve trims its logs to a few seconds, and asks for compactions at a
 RocksDB's own trigger on deletions was not used: every invocation deletes its unfinished rows, so it would fire after every flush on a
 healthy node too.
 
+The first version called `suggestCompactRange`, which does not block, and `RecordsFillDisksTest` passed. It also passed, more slowly, with all
+of this taken out, because short periods keep a trickle of writes going. A test of the state alone then showed that the Java binding's
+`suggestCompactRange` compacts nothing. Now one thread calls `compactRange`, for one state at a time.
+
 `invocation.keep_records` exists so that this can be tested, and so that an operator need not wait a day.
 
 ## Copies that were set aside

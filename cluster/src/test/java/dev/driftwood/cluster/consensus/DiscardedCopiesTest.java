@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.FileTree;
+import dev.driftwood.cluster.FormatVersion;
 import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.replica.DiscardedCopyCollector;
@@ -38,7 +39,11 @@ class DiscardedCopiesTest {
             copy(damaged, retired.resolve("groups/1/state"));
             copy(damaged, foreign.resolve("groups/1/state"));
             Files.copy(member.resolve("cluster"), retired.resolve("cluster"));
-            new SealedFile(foreign.resolve("cluster"), 1).replace(new byte[Long.BYTES]);
+            new SealedFile(foreign.resolve("cluster"), FormatVersion.current().number()).replace(new byte[Long.BYTES]);
+            Path unreadable = node.folder.resolve("retired-3");
+            copy(damaged, unreadable.resolve("groups/1/state"));
+            new SealedFile(unreadable.resolve("cluster"), 1).replace(new byte[Long.BYTES]);
+            aged(unreadable);
             aged(retired);
             aged(foreign);
 
@@ -48,7 +53,8 @@ class DiscardedCopiesTest {
 
             cluster.node(2).start();
             cluster.runUntil(() -> Files.notExists(damaged) && Files.notExists(retired));
-            await().during(Duration.ofSeconds(1)).until(() -> Files.exists(recent) && Files.exists(foreign));
+            await().during(Duration.ofSeconds(1))
+                    .until(() -> Files.exists(recent) && Files.exists(foreign) && Files.exists(unreadable));
             assertThat(node.items()).containsExactly("saved on two of three");
         }
     }

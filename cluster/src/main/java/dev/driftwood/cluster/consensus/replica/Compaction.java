@@ -5,11 +5,16 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
@@ -29,8 +34,9 @@ final class Compaction {
     private static final Duration FLUSH_AFTER_WHEN_SHORT = Duration.ofSeconds(3);
     /** Dropping deleted rows may rewrite a whole state, so a large state does that seldom. */
     private static final long REWRITTEN_BYTES_A_SECOND = 2 << 20;
-    /** What one of RocksDB's compactions may write before it deletes its inputs. */
-    private static final long LARGEST_REWRITE_BYTES = 128 << 20;
+    /** One state at a time, since each needs room for its new files. */
+    private static final Executor REWRITER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("state-rewriter").daemon().factory());
 
     private record Flush(long index, long appliedBytes) {}
 
@@ -40,7 +46,8 @@ final class Compaction {
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
     private Deadline dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
-    private Deadline nextRewrite = Deadline.after(Duration.ZERO);
+    private Future<?> rewrite = CompletableFuture.completedFuture(null);
+    private volatile Deadline nextRewrite = Deadline.after(Duration.ZERO);
     private long appliedAtLastRound = -1;
     private long expendable = -1;
 
@@ -60,7 +67,9 @@ final class Compaction {
         if (reclaims) {
             dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
             shortenTail();
-            dropDeletedRows();
+            if (rewrite.isDone() && nextRewrite.hasPassed()) {
+                rewrite = CompletableFuture.runAsync(this::dropDeletedRows, REWRITER);
+            }
         }
         if (reclaims || (entries > 0 && (grown || due.hasPassed()))) {
             flushAndTrim(appliedBytes);
@@ -75,12 +84,14 @@ final class Compaction {
         appliedAtLastRound = applied;
     }
 
-    private void dropDeletedRows() throws NotApplied {
-        if (nextRewrite.hasPassed()) {
+    private void dropDeletedRows() {
+        try {
             long bytes = state.bytesOnDisk();
-            if (reserve.hasRoomFor(Math.min(bytes, LARGEST_REWRITE_BYTES)) && state.compactDeletions()) {
+            if (reserve.hasRoomFor(Math.min(bytes, StateMemory.LARGEST_COMPACTION_BYTES)) && state.compactDeletions()) {
                 nextRewrite = Deadline.after(Duration.ofSeconds(bytes / REWRITTEN_BYTES_A_SECOND));
             }
+        } catch (NotApplied _) {
+            // The replica has closed, or is to be replaced.
         }
     }
 

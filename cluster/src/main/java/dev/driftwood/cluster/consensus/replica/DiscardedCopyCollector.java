@@ -66,16 +66,24 @@ public record DiscardedCopyCollector(ReplicaHost host, Upkeep.Inquiry inquiry, I
         byte[] cluster = ByteBuffer.allocate(Long.BYTES).putLong(map.cluster()).array();
         for (Path retired : host.identity().retiredFolders()) {
             List<ReplicaFolder> replicas = ReplicaFolder.allIn(retired);
-            if (replicas.isEmpty()
-                    || clusterFile(retired)
-                            .read()
-                            .filter(its -> Arrays.equals(its, cluster))
-                            .isPresent()) {
+            if (replicas.isEmpty() || belongedTo(cluster, retired)) {
                 collect(retired, replicas);
             }
         }
         if (!Files.exists(clusterFile(stateDir).path())) {
             clusterFile(stateDir).replace(cluster);
+        }
+    }
+
+    private static boolean belongedTo(byte[] cluster, Path retired) {
+        try {
+            return clusterFile(retired)
+                    .read()
+                    .filter(its -> Arrays.equals(its, cluster))
+                    .isPresent();
+        } catch (IOException _) {
+            // Another release wrote it, or it cannot be read. That must not hold up the other folders.
+            return false;
         }
     }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
@@ -63,6 +64,7 @@ public final class State implements AutoCloseable {
     private final StateMemory memory;
     private final RocksDB db;
     private final ReadOptions latest = new ReadOptions();
+    private final CompactRangeOptions compacting = new CompactRangeOptions();
 
     /** Held for reading by every user of the native handle, and for writing to free it. */
     private final ReentrantReadWriteLock handle = new ReentrantReadWriteLock();
@@ -274,17 +276,21 @@ public final class State implements AutoCloseable {
     }
 
     /**
-     * Has RocksDB move deletions one level down, in the background, and returns whether there are any. A deleted row
-     * gives its space back only when its deletion reaches it, which otherwise takes further writes.
+     * Rewrites the table files if any of them holds a deletion, and returns whether it did. A deleted row gives its space
+     * back only when a compaction brings its deletion to it, which otherwise takes further writes. This may take minutes,
+     * so it needs a platform thread. Closing the state cuts it short.
      */
     public boolean compactDeletions() throws NotApplied {
         try (var _ = new Still()) {
             boolean hasDeletions = db.getLiveFilesMetaData().stream().anyMatch(file -> file.numDeletions() > 0);
             if (hasDeletions) {
-                db.suggestCompactRange();
+                db.compactRange(null, null, null, compacting);
             }
             return hasDeletions;
         } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+                throw new NotApplied("this node's replica of " + group + " is closing");
+            }
             throw condemn(failedWrite(e));
         }
     }
@@ -292,11 +298,15 @@ public final class State implements AutoCloseable {
     /** Waits for readers. The applying thread must have stopped. */
     @Override
     public void close() {
+        if (compacting.isOwningHandle()) {
+            compacting.setCanceled(true);
+        }
         handle.writeLock().lock();
         try {
             closed = true;
             db.close();
             latest.close();
+            compacting.close();
         } finally {
             handle.writeLock().unlock();
         }

@@ -23,6 +23,9 @@ import org.rocksdb.WriteOptions;
  * block cache, and indexes are partitioned, so memory does not grow with the number of keys or of replicas.
  */
 public final class StateMemory implements AutoCloseable {
+    /** What one compaction may write before it deletes its inputs: a table file and those below it. */
+    public static final long LARGEST_COMPACTION_BYTES = 192 << 20;
+
     private static final long WRITE_BUFFER_BYTES = 8 << 20;
     /** An idle database pins one of these. */
     private static final long ARENA_BLOCK_BYTES = 64 << 10;
@@ -68,6 +71,7 @@ public final class StateMemory implements AutoCloseable {
                 .setArenaBlockSize(ARENA_BLOCK_BYTES)
                 .setTargetFileSizeBase(TABLE_FILE_BYTES)
                 .setMaxBytesForLevelBase(4 * TABLE_FILE_BYTES)
+                .setMaxCompactionBytes(LARGEST_COMPACTION_BYTES)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxOpenFiles(OPEN_FILES_PER_DATABASE)
                 .setMaxFileOpeningThreads(1)

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
@@ -17,6 +18,7 @@ import dev.driftwood.cluster.map.GroupId;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -104,6 +106,29 @@ class StateTest {
     }
 
     @Test
+    void deletedRowsGiveTheirSpaceBackWithoutFurtherWrites() throws Exception {
+        machines.register(new BulkWriter(new MachineId(3)));
+        try (var state = new State(GroupId.MAP, folder, memory)) {
+            // So many files make RocksDB move the rows below its first level, as any real state has them.
+            int index = 0;
+            while (index < 4) {
+                state.apply(1, index, List.of(command(3, index + 1)), machines);
+                index++;
+                state.flush();
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> state.bytesOnDisk() < 2 * BulkWriter.BYTES);
+            assertThat(state.compactDeletions()).isFalse();
+
+            state.apply(1, index, List.of(command(3, 0)), machines);
+            state.flush();
+            assertThat(state.bytesOnDisk()).isGreaterThan(BulkWriter.BYTES);
+
+            assertThat(state.compactDeletions()).isTrue();
+            assertThat(state.bytesOnDisk()).isLessThan(BulkWriter.BYTES / 10);
+        }
+    }
+
+    @Test
     void misuseIsAnExceptionRatherThanACrashOfTheProcess() throws Exception {
         var state = new State(GroupId.MAP, folder, memory);
         TableView kept = state.read(1, (view, _) -> view);
@@ -158,6 +183,29 @@ class StateTest {
             key[i] = ALPHABET[random.nextInt(ALPHABET.length)];
         }
         return ByteString.copyFrom(key);
+    }
+
+    /** Fills one row with noise from the seed in its command, or deletes that row if the seed is 0. */
+    private record BulkWriter(MachineId id) implements Machine {
+        static final int BYTES = 1 << 20;
+
+        @Override
+        public ByteString apply(ByteString command, Table state, Context context) {
+            int seed = Integer.parseInt(command.toStringUtf8());
+            byte[] noise = new byte[BYTES];
+            new Random(seed).nextBytes(noise);
+            if (seed == 0) {
+                state.delete(ByteString.EMPTY);
+            } else {
+                state.put(ByteString.EMPTY, ByteString.copyFrom(noise));
+            }
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, Context context) {
+            return query;
+        }
     }
 
     /** Writes at random, from the seed in its command, and reports what it can then see. */
