@@ -22,16 +22,21 @@ These were settled by argument, and only the last was built.
 | Any one holder below the reserve, as etcd and Elasticsearch have it | One disk that something else has nearly filled would stop the invocations of all its shards |
 | A majority below the reserve | The log reaches every holder. The fullest disk goes on to its last byte, then takes no entries, and so never hears of the deletes that would free it |
 | A majority, and send a low follower no entries | It soon needs a snapshot, which needs room for a second copy of the state |
-| **A majority below the reserve, or any one below an eighth of it** | Chosen |
+| **A majority below the reserve, or any one in its last 192 MiB** | Chosen |
 
-The cost is one oddity. A disk that something else fills to between 16 MiB and an eighth of the reserve stops its shards' new work,
+The cost is one oddity. A disk that something else fills to between 16 and 192 MiB stops its shards' new work,
 while one that is filled completely is left out like a dead node, and stops nothing.
+
+That line was first drawn at an eighth of the reserve, and at least 48 MiB. One run of the test then filled a disk 0.3 s *after* the
+refusals had begun. Tables go on growing by what they have yet to flush and compact, and our own reclaiming flushed every replica at that
+very moment. Now the line leaves room for one compaction, and reclaiming flushes only when that lets a part of the log go.
 
 ## Expiring a record does not free its space
 
 RocksDB frees a deleted row when a compaction brings the deletion to it, and compactions are driven by new writes, which have just
 been stopped. Each log also keeps a tail of up to 16 MiB, and a dozen of those are a fifth of the default reserve. So a node
-below its reserve trims its logs to a few seconds, and asks for compactions at a pace that falls with the size of the state.
+with less than twice its reserve free trims its logs to a few seconds, and asks for compactions at a pace that falls with the size of the state.
+Stopping at the reserve itself left the disk at the edge of refusing, and the test then took 215 to 278 s.
 RocksDB's own trigger on deletions was not used: every invocation deletes its unfinished rows, so it would fire after every flush on a
 healthy node too.
 

@@ -7,7 +7,6 @@ import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Applied;
-import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,7 +30,8 @@ final class Compaction {
     /** So that quiet groups give their write buffers back. */
     private static final Duration FLUSH_AFTER = Duration.ofSeconds(30);
 
-    private static final Duration FLUSH_AFTER_WHEN_SHORT = Duration.ofSeconds(3);
+    /** How often it gives space back while the disk is short of room. */
+    private static final Duration ROUND = Duration.ofSeconds(3);
     /** Dropping deleted rows may rewrite a whole state, so a large state does that seldom. */
     private static final long REWRITTEN_BYTES_A_SECOND = 2 << 20;
     /** One state at a time, since each needs room for its new files. */
@@ -45,7 +45,7 @@ final class Compaction {
     private final DiskReserve reserve;
     private final Deque<Flush> flushes = new ArrayDeque<>();
     private Deadline due = Deadline.after(FLUSH_AFTER);
-    private Deadline dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
+    private Deadline nextRound = Deadline.after(ROUND);
     private Future<?> rewrite = CompletableFuture.completedFuture(null);
     private volatile Deadline nextRewrite = Deadline.after(Duration.ZERO);
     private long appliedAtLastRound = -1;
@@ -63,25 +63,33 @@ final class Compaction {
         long appliedBytes = raft.appliedBytes();
         boolean grown =
                 entries >= FLUSH_AFTER_ENTRIES || appliedBytes - flushes.getLast().appliedBytes >= FLUSH_AFTER_BYTES;
-        boolean reclaims = reserve.level() != DiskLevel.ROOMY && dueWhenShort.hasPassed();
-        if (reclaims) {
-            dueWhenShort = Deadline.after(FLUSH_AFTER_WHEN_SHORT);
-            shortenTail();
-            if (rewrite.isDone() && nextRewrite.hasPassed()) {
-                rewrite = CompletableFuture.runAsync(this::dropDeletedRows, REWRITER);
-            }
+        if (entries > 0 && (grown || due.hasPassed())) {
+            flushAndTrim();
         }
-        if (reclaims || (entries > 0 && (grown || due.hasPassed()))) {
-            flushAndTrim(appliedBytes);
+        if (nextRound.hasPassed()) {
+            nextRound = Deadline.after(ROUND);
+            if (reserve.isNear()) {
+                reclaim();
+            }
+            appliedAtLastRound = state.applied().getIndex();
         }
     }
 
-    /** A follower has had a few seconds to fetch what was applied by the last round. A leader knows if one has not. */
-    private void shortenTail() {
-        long applied = state.applied().getIndex();
-        long needed = Math.min(appliedAtLastRound, applied - raft.leadership().lag());
-        expendable = Math.max(expendable, needed);
-        appliedAtLastRound = applied;
+    /**
+     * A follower has had a whole round to fetch what was applied by the last one, and a leader knows if one has not. A
+     * flush takes room, so there is none unless it lets more of the log go.
+     */
+    private void reclaim() throws NotApplied {
+        long unneeded = Math.min(
+                appliedAtLastRound,
+                state.applied().getIndex() - raft.leadership().lag());
+        if (unneeded > expendable) {
+            expendable = unneeded;
+            flushAndTrim();
+        }
+        if (rewrite.isDone() && nextRewrite.hasPassed()) {
+            rewrite = CompletableFuture.runAsync(this::dropDeletedRows, REWRITER);
+        }
     }
 
     private void dropDeletedRows() {
@@ -95,7 +103,8 @@ final class Compaction {
         }
     }
 
-    private void flushAndTrim(long appliedBytes) throws NotApplied {
+    private void flushAndTrim() throws NotApplied {
+        long appliedBytes = raft.appliedBytes();
         Applied flushed = state.flush();
         due = Deadline.after(FLUSH_AFTER);
         if (flushed.getIndex() > flushes.getLast().index) {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * level      free space is below      a group takes
  * ROOMY                               every command
  * LOW        the reserve              no new data, once a majority of its voters is here
- * CRITICAL   an eighth of the reserve no new data, since its log would go on to fill this disk
+ * CRITICAL   the reserve and 192 MiB  no new data, since its log would go on to fill this disk
  * FULL       16 MiB                   nothing on this disk. The other voters carry on without it
  * </pre>
  *
@@ -44,7 +44,8 @@ public final class DiskReserve {
     /** However large the reserve is set, a small disk still gives most of its room to data. */
     private static final int MAX_SHARE_OF_DISK = 4;
 
-    private static final int CRITICAL_SHARE_OF_RESERVE = 8;
+    /** A node's tables go on growing after its groups have stopped, by what they have yet to flush and to compact. */
+    private static final long CRITICAL_BELOW_BYTES = StateMemory.LARGEST_COMPACTION_BYTES;
 
     private final long reserveBytes;
     private final long criticalBytes;
@@ -58,7 +59,7 @@ public final class DiskReserve {
         ballast = folder.resolve("ballast");
         disk = Files.getFileStore(folder);
         reserveBytes = sizeOn(folder, configuredBytes);
-        criticalBytes = Math.min(reserveBytes, Math.max(ROOMY_ABOVE_BYTES, reserveBytes / CRITICAL_SHARE_OF_RESERVE));
+        criticalBytes = Math.min(reserveBytes, CRITICAL_BELOW_BYTES);
         lastUsableBytes = usableBytes();
         if (ballast.toFile().length() != BALLAST_BYTES) {
             full = true;
@@ -80,9 +81,14 @@ public final class DiskReserve {
         return usable < criticalBytes ? DiskLevel.CRITICAL : usable < reserveBytes ? DiskLevel.LOW : DiskLevel.ROOMY;
     }
 
-    /** Whether so many bytes could be written without making the disk full. */
+    /** Whether less than twice the reserve is free. Space is given back from here on, so that work may never be refused. */
+    public boolean isNear() {
+        return lastUsableBytes < 2 * reserveBytes;
+    }
+
+    /** Whether so many bytes could be written, and still leave some slack before the disk is full. */
     public boolean hasRoomFor(long bytes) {
-        return usableBytes() - bytes >= FULL_BELOW_BYTES;
+        return usableBytes() - bytes >= ROOMY_ABOVE_BYTES;
     }
 
     /** Whether all commands must be refused. It looks at the disk, which takes a few microseconds. */
