@@ -10,9 +10,9 @@ import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.load.Call;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,13 +115,13 @@ final class Clients {
         byte[] range = Arrays.copyOfRange(sources[source], offset, offset + length);
         Optional<String> output =
                 Optional.of(outputBucket + "/" + id).filter(_ -> random.nextInt(CALLS_FOR_EACH_WRITE) == 0);
-        var arguments =
-                new HashMap<String, Object>(Map.of("source", nameOfSource(source), "offset", offset, "length", length));
-        output.ifPresent(name -> arguments.put("output", name));
+        var argv = new ArrayList<>(
+                List.of("soak", nameOfSource(source), Integer.toString(offset), Integer.toString(length)));
+        output.ifPresent(argv::add);
 
         int leastVersion = deployments.confirmedVersionOf(function);
         InvocationReply reply = Retrying.untilEnded(PATIENCE, () -> {
-            InvocationReply answer = node.invokeAs(id, Deployments.nameOf(function), arguments);
+            InvocationReply answer = node.invokeAs(id, Deployments.nameOf(function), Map.of("argv", argv));
             refused.add(answer.state().equals("refused") ? 1 : 0);
             return answer;
         });
@@ -141,7 +141,7 @@ final class Clients {
     }
 
     private Optional<String> faultInResult(InvocationReply reply, int function, int leastVersion, byte[] range) {
-        if (!reply.succeeded() || !reply.result().matches("[0-9]{1,8} [0-9]+")) {
+        if (!reply.succeeded() || !reply.result().matches("[0-9]{1,8} [0-9]+\n")) {
             return Optional.of("it gave no result");
         }
         int version =
@@ -153,7 +153,7 @@ final class Clients {
         for (byte next : range) {
             hash = 31 * hash + Byte.toUnsignedInt(next);
         }
-        String expected = version + " " + Integer.toUnsignedString(hash);
+        String expected = version + " " + Integer.toUnsignedString(hash) + "\n";
         return Optional.of("it should have printed " + expected)
                 .filter(_ -> !reply.result().equals(expected));
     }
