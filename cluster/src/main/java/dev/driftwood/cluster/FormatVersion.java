@@ -21,6 +21,7 @@ public enum FormatVersion {
     V8("913ac805e26b", "No format. The fingerprint now covers static fields"),
     V9("7e01c05aad66", "Asking a node what it waits for, and trusting its disk"),
     V10("530a9d718a9e", "Final writes, routed ids and forks"),
+    V11("620fbbeb9fd3", "The same bytes: the code that notes a member's cluster has moved"),
     ;
 
     private final String fingerprint;

@@ -63,7 +63,7 @@ public record DiscardedCopyCollector(ReplicaHost host, Upkeep.Inquiry inquiry, I
                 collect(damaged, List.of(folder));
             }
         }
-        byte[] cluster = ByteBuffer.allocate(Long.BYTES).putLong(map.cluster()).array();
+        byte[] cluster = noteOfCluster(map);
         for (Path retired : host.identity().retiredFolders()) {
             List<ReplicaFolder> replicas = ReplicaFolder.allIn(retired);
             if (replicas.isEmpty() || belongedTo(cluster, retired)) {
@@ -131,6 +131,10 @@ public record DiscardedCopyCollector(ReplicaHost host, Upkeep.Inquiry inquiry, I
 
     private boolean isShortOfRoom() {
         return host.reserve().level() != DiskLevel.ROOMY;
+    }
+
+    private static byte[] noteOfCluster(ClusterMap map) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(map.cluster()).array();
     }
 
     private static SealedFile clusterFile(Path stateDir) {
