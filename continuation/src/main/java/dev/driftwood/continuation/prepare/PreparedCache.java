@@ -6,24 +6,40 @@ import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.wire.PreparedModule;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Prepared modules kept in a folder, for a host that starts many short-lived clusters with the same functions. It holds
- * code that nodes will run, so only their own user may be able to write to it. It is never pruned.
+ * code that nodes will run, so only their own user may be able to write to it. Once it outgrows its limit, the
+ * entries that were used least recently are deleted.
  */
-public record PreparedCache(Path folder) {
+public record PreparedCache(Path folder, long maxBytes) {
     /** The system property that names the folder. Without it, nothing is cached. */
     public static final String PROPERTY = "driftwood.prepared.cache";
 
+    private static final long USUAL_MAX_BYTES = 1L << 30;
+    /** An entry's name is a SHA-256 and the form that the module is in. Other files in the folder are left alone. */
+    private static final Pattern ENTRY = Pattern.compile("[0-9a-f]{64}\\..*(?<!\\.partial)");
+
+    private record Entry(File file, long bytes, long usedAtMillis) {}
+
     private interface Work {
         byte[] result() throws InvalidModuleException, IOException;
+    }
+
+    public PreparedCache(Path folder) {
+        this(folder, USUAL_MAX_BYTES);
     }
 
     public static Optional<PreparedCache> ofThisProcess() {
@@ -52,12 +68,32 @@ public record PreparedCache(Path folder) {
         String name = HexFormat.of().formatHex(hash.toByteArray()) + "." + form;
         Path file = folder.resolve(name);
         if (Files.exists(file)) {
+            var _ = file.toFile().setLastModified(System.currentTimeMillis());
             return Files.readAllBytes(file);
         }
         byte[] result = work.result();
         Path partial = Files.createTempFile(Files.createDirectories(folder), name, ".partial");
         Files.write(partial, result, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        prune();
         return result;
+    }
+
+    private void prune() throws IOException {
+        List<Entry> newestFirst;
+        try (Stream<Path> files = Files.list(folder)) {
+            newestFirst = files.map(Path::toFile)
+                    .filter(file -> ENTRY.matcher(file.getName()).matches())
+                    .map(file -> new Entry(file, file.length(), file.lastModified()))
+                    .sorted(Comparator.comparingLong(Entry::usedAtMillis).reversed())
+                    .toList();
+        }
+        long bytes = 0;
+        for (Entry entry : newestFirst) {
+            bytes += entry.bytes();
+            if (bytes > maxBytes) {
+                Files.deleteIfExists(entry.file().toPath());
+            }
+        }
     }
 }
