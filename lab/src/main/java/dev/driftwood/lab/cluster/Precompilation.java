@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +38,7 @@ final class Precompilation {
         try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = file.lock()) {
             Parallel.map(
-                    Checkout.shippedFunctions().values(),
+                    largestFirst(Checkout.shippedFunctions().values()),
                     MODULES_AT_ONCE,
                     module -> compile(cache, module, toNativeCode));
         } catch (IOException e) {
@@ -43,6 +46,13 @@ final class Precompilation {
         } finally {
             notice.cancel(false);
         }
+    }
+
+    /** Otherwise the largest would start last, and keep only its share of the cores busy. */
+    private static List<Path> largestFirst(Collection<Path> modules) {
+        return modules.stream()
+                .sorted(Comparator.comparingLong(module -> -module.toFile().length()))
+                .toList();
     }
 
     private static boolean canCompile() {
