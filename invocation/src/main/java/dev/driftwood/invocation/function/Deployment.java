@@ -5,7 +5,6 @@ import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.function.Progress.Stage;
 import dev.driftwood.invocation.wire.FunctionRecord;
-import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Transaction;
@@ -13,8 +12,6 @@ import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A new version of a function whose module has been saved, but which nobody can invoke yet. It takes over only once the
@@ -27,7 +24,6 @@ public final class Deployment {
     /** A deployment that has not taken over by then fails. */
     static final Duration TIME_LIMIT = Duration.ofHours(1);
 
-    private static final Logger log = LoggerFactory.getLogger(Deployment.class);
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
     /** A deployment or a deletion of the same name began later than this one, and finished first. */
@@ -65,7 +61,7 @@ public final class Deployment {
             progress.accept(new Progress(Stage.TAKING_OVER, "Making it the current version on every node"));
             takeover = catalog.change(deadline.atMost(PATIENCE), this::takeOver);
         } catch (StoreException e) {
-            abandon();
+            FunctionCatalog.abandon(catalog, hash(), moduleId, record.getVersion());
             throw e;
         }
         if (!isEquivalent(takeover.current())) {
@@ -84,25 +80,8 @@ public final class Deployment {
             FunctionCatalog.point(transaction, name(), record);
         }
         // This fails the transaction if the module has been collected, so a name never points at nothing.
-        FunctionCatalog.edit(transaction, hash(), moduleId, this::stopAwaiting);
+        FunctionCatalog.stopAwaiting(transaction, hash(), moduleId, record.getVersion());
         return new Takeover(isNewest ? record : current.orElseThrow(), current.isPresent());
-    }
-
-    /** Lets the module be collected soon, and not only after the time limit. */
-    void abandon() {
-        Thread.startVirtualThread(() -> {
-            try {
-                catalog.change(
-                        Deadline.after(PATIENCE),
-                        transaction -> FunctionCatalog.edit(transaction, hash(), moduleId, this::stopAwaiting));
-            } catch (StoreException e) {
-                log.debug("Module {} is left to be collected later", hash(), e);
-            }
-        });
-    }
-
-    private ModuleRecord.Builder stopAwaiting(ModuleRecord.Builder module) {
-        return module.getAwaitedBy() == record.getVersion() ? module.clearAwaitedBy() : module;
     }
 
     /** A client that sends its deployment again after a time-out must not be told that it conflicts with itself. */

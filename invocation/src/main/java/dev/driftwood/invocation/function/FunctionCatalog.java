@@ -1,17 +1,22 @@
 package dev.driftwood.invocation.function;
 
 import com.google.protobuf.Empty;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.StoreException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The sections of the catalog that describe functions, and the edits of them that several classes make. */
 final class FunctionCatalog {
@@ -20,6 +25,8 @@ final class FunctionCatalog {
     /** By the hash of the prepared module. */
     static final Section<ModuleRecord> MODULES = new Section<>("modules", ModuleRecord.parser());
 
+    private static final Logger log = LoggerFactory.getLogger(FunctionCatalog.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Section<Empty> COUNTERS = new Section<>("counters", Empty.parser());
 
     private FunctionCatalog() {}
@@ -52,6 +59,23 @@ final class FunctionCatalog {
                 .orElseThrow(() -> collected(hash));
         transaction.put(MODULES, hash, edited);
         return edited;
+    }
+
+    /** Notes that the deployment with this version no longer waits for the module. */
+    static ModuleRecord stopAwaiting(Transaction transaction, String hash, long id, long version) {
+        return edit(
+                transaction, hash, id, module -> module.getAwaitedBy() == version ? module.clearAwaitedBy() : module);
+    }
+
+    /** Lets the module of a failed deployment be collected soon, and not only after hours. It never blocks. */
+    static void abandon(Catalog catalog, String hash, long id, long version) {
+        Thread.startVirtualThread(() -> {
+            try {
+                catalog.change(Deadline.after(PATIENCE), transaction -> stopAwaiting(transaction, hash, id, version));
+            } catch (StoreException e) {
+                log.debug("Module {} is left to be collected later", hash, e);
+            }
+        });
     }
 
     static ModuleRecord require(Optional<Entry<ModuleRecord>> module, String hash) {

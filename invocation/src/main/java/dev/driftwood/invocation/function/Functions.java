@@ -7,6 +7,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Hashing;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.run.FunctionRuntime;
@@ -46,6 +47,9 @@ public final class Functions {
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
+    /** A module whose record says that a deployment is waiting for it. */
+    private record Awaited(String hash, ModuleRecord record) {}
+
     private final Catalog catalog;
     private final CodeStore codeStore;
     private final NativeBuilds nativeBuilds;
@@ -75,30 +79,23 @@ public final class Functions {
         }
         Deadline deadline = Deadline.after(Deployment.TIME_LIMIT);
         long version = changeBeforeTakeover(FunctionCatalog::nextVersion);
-        byte[] prepared = preparers.call(() -> prepare(wasm));
-        String hash = sha256(prepared);
+        String sha256 = sha256(wasm);
+        String source = sha256 + "." + Preparation.FORMAT + "." + new JvmEngine().name();
+        Optional<Awaited> known = awaitSavedModule(source, version);
+        Awaited module =
+                known.isPresent() ? known.get() : saveModule(preparers.call(() -> prepare(wasm)), source, version);
         Code code = grants.applyTo(Code.newBuilder()
                 .setFunction(name)
                 .setVersion(version)
-                .setHash(hash)
+                .setHash(module.hash())
                 .setLimits(allowance(limits))
                 .build());
         FunctionRecord record = FunctionRecord.newBuilder()
                 .setVersion(version)
                 .setCode(code)
-                .setSha256(sha256(wasm))
+                .setSha256(sha256)
                 .build();
-        ModuleRecord module = changeBeforeTakeover(transaction -> register(transaction, hash, version));
-        var deployment = new Deployment(catalog, nativeBuilds, record, module.getId(), deadline);
-        try {
-            if (!module.hasPortable()) {
-                save(hash, module.getId(), prepared);
-            }
-        } catch (StoreException e) {
-            deployment.abandon();
-            throw e;
-        }
-        return deployment;
+        return new Deployment(catalog, nativeBuilds, record, module.record().getId(), deadline);
     }
 
     /**
@@ -184,22 +181,50 @@ public final class Functions {
         return prepared;
     }
 
-    /** The record comes before the module's objects, so that the collector leaves them alone. */
-    private static ModuleRecord register(Transaction transaction, String hash, long version) {
-        ModuleRecord.Builder module = transaction
-                .get(MODULES, hash)
-                .map(known -> known.value().toBuilder())
-                .orElseGet(() -> ModuleRecord.newBuilder().setId(version));
-        // Deploying a module again gives a compiler that rejected it another try.
-        module.setAwaitedBy(Math.max(version, module.getAwaitedBy())).clearCompileErrors();
-        transaction.put(MODULES, hash, module.build());
-        return module.build();
+    /** Preparing a large module takes a minute, which a client that sends its deployment again should not wait twice. */
+    private Optional<Awaited> awaitSavedModule(String source, long version) {
+        return catalog.lastKnown().list(MODULES).stream()
+                .filter(module -> module.value().getSource().equals(source))
+                .map(Entry::name)
+                .findAny()
+                .flatMap(hash -> changeBeforeTakeover(transaction -> transaction
+                        .get(MODULES, hash)
+                        .map(Entry::value)
+                        .filter(ModuleRecord::hasPortable)
+                        .map(saved -> await(transaction, hash, saved.toBuilder(), version))));
     }
 
-    private void save(String hash, long moduleId, byte[] prepared) {
-        StoredCode stored = codeStore.save(moduleId, prepared);
-        changeBeforeTakeover(transaction -> FunctionCatalog.edit(
-                transaction, hash, moduleId, module -> module.hasPortable() ? module : module.setPortable(stored)));
+    /** The record comes before the module's objects, so that the collector leaves them alone. */
+    private Awaited saveModule(byte[] prepared, String source, long version) {
+        String hash = sha256(prepared);
+        Awaited module = changeBeforeTakeover(transaction -> {
+            ModuleRecord.Builder record = transaction
+                    .get(MODULES, hash)
+                    .map(known -> known.value().toBuilder())
+                    .orElseGet(() -> ModuleRecord.newBuilder().setId(version));
+            return await(transaction, hash, record.setSource(source), version);
+        });
+        long id = module.record().getId();
+        try {
+            if (!module.record().hasPortable()) {
+                StoredCode stored = codeStore.save(id, prepared);
+                changeBeforeTakeover(transaction -> FunctionCatalog.edit(
+                        transaction, hash, id, record -> record.hasPortable() ? record : record.setPortable(stored)));
+            }
+            return module;
+        } catch (StoreException e) {
+            FunctionCatalog.abandon(catalog, hash, id, version);
+            throw e;
+        }
+    }
+
+    /** Deploying a module again also gives a compiler that rejected it another try. */
+    private static Awaited await(Transaction transaction, String hash, ModuleRecord.Builder module, long version) {
+        ModuleRecord record = module.setAwaitedBy(Math.max(version, module.getAwaitedBy()))
+                .clearCompileErrors()
+                .build();
+        transaction.put(MODULES, hash, record);
+        return new Awaited(hash, record);
     }
 
     /** Whatever becomes of such a change, the deployment has had no effect that a client could see. */

@@ -109,6 +109,11 @@ class NativeEngineTest {
         InvocationReply onFallback = new TestCluster(cluster).invoke(node, "on the fallback", "spin", "{}");
         assertThat(onFallback.errorCode()).isEqualTo("slow_engine");
         assertThat(onFallback.status()).isEqualTo(500);
+        // Preparing would fail there too, but a module that the cluster has is not prepared again.
+        Response refused = node.client().deploy("again", spin);
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(refused.text()).contains("the module was not compiled");
+        assertThat(node.client().invoke("again", "{}").status()).isEqualTo(404);
 
         Folders.delete(caches.resolve(node.name()));
         restartAsNative(node);
