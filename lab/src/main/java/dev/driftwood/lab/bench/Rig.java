@@ -69,7 +69,7 @@ public final class Rig {
         Cores all = Cores.allowed();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> tidy(plan)));
         try (var lab = LocalCluster.create(plan.folder().resolve("cluster"), spec)) {
-            layOut.accept(lab);
+            layOut.accept(lab.precompileShippedFunctions());
             Cores spare = lab.spareCores();
             Cores ofNodes = spec.cores() == null ? all : all.without(spare);
             Corpus corpus = makeCorpus(plan);

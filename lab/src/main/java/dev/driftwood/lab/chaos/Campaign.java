@@ -68,6 +68,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
         try (LineFile<Event> history = recording.newHistory();
                 var faults = new LineFile<Fault>(recording.dir().resolve(History.FAULTS_FILE));
                 var cluster = LocalCluster.create(recording.dir().resolve("cluster"), spec)) {
+            cluster.precompileShippedFunctions();
             var clients = new Clients(history::add);
             try (var stage = new Stage(cluster, ownDisks, clients, history, faults, recording.progress())) {
                 recording.progress().accept("starting " + cluster.nodes().size() + " nodes");

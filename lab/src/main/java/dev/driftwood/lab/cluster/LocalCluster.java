@@ -136,7 +136,14 @@ public final class LocalCluster implements AutoCloseable {
         if (modules.size() < Math.max(1, only.length)) {
             throw new LabException("some functions are not built; ./driftwood up builds them");
         }
+        Precompilation.run(spec(), modules.values());
         new Stocking(awake()).deploy(modules);
+        return this;
+    }
+
+    /** For a caller that will deploy the shipped functions itself, so that the nodes find them compiled. */
+    public LocalCluster precompileShippedFunctions() {
+        Precompilation.run(spec(), Checkout.shippedFunctions().values());
         return this;
     }
 
@@ -233,7 +240,6 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private LocalCluster layOut(ClusterSpec spec) {
-        Precompilation.runFor(spec);
         if (spec.uplink() != null) {
             Rights.requireOverNetwork("--uplink");
         }

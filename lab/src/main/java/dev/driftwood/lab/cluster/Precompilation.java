@@ -1,5 +1,6 @@
 package dev.driftwood.lab.cluster;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.continuation.prepare.PreparedCache;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,31 +22,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Prepares and compiles the shipped functions once for the checkout, on every core. A lab's node would take minutes over
- * that, and a small one would not have the memory.
+ * Prepares and compiles shipped functions once for the checkout, on every core. A lab's node would take minutes over that,
+ * and a small one would not have the memory. Each module has a lock of its own, so that clusters which start together compile
+ * it once, and none waits for a module that it does not deploy.
  */
 final class Precompilation {
     private static final int MODULES_AT_ONCE = 2;
+    private static final Duration LOCK_PATIENCE = Duration.ofHours(1);
+    private static final Duration LOCK_POLL = Duration.ofMillis(50);
 
     private Precompilation() {}
 
-    static synchronized void runFor(ClusterSpec spec) {
+    static synchronized void run(ClusterSpec spec, Collection<Path> modules) {
         boolean toNativeCode = !"jvm".equalsIgnoreCase(spec.settings().get("engine")) && canCompile();
-        PreparedCache cache = Checkout.preparedCache();
-        Path lock = Folders.create(cache.folder()).resolve("lock");
         var notice = CompletableFuture.runAsync(
                 () -> System.err.println("driftwood: compiling the shipped functions, once"),
                 CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS));
-        try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                var _ = file.lock()) {
-            Parallel.map(
-                    largestFirst(Checkout.shippedFunctions().values()),
-                    MODULES_AT_ONCE,
-                    module -> compile(cache, module, toNativeCode));
-        } catch (IOException e) {
-            throw new LabException("cannot lock " + lock + ": " + e.getMessage(), e);
+        try {
+            Parallel.map(largestFirst(modules), MODULES_AT_ONCE, module -> compileUnderLock(module, toNativeCode));
         } finally {
             notice.cancel(false);
+        }
+    }
+
+    /** It polls, because the kernel mistakes two processes whose threads wait for each other's locks for a deadlock. */
+    private static Path compileUnderLock(Path module, boolean toNativeCode) {
+        PreparedCache cache = Checkout.preparedCache();
+        Path lock = Folders.create(cache.folder()).resolve(module.getFileName() + ".lock");
+        Deadline deadline = Deadline.after(LOCK_PATIENCE);
+        try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            while (file.tryLock() == null) {
+                if (!deadline.pause(LOCK_POLL)) {
+                    throw new LabException("another process still holds " + lock);
+                }
+            }
+            return compile(cache, module, toNativeCode);
+        } catch (IOException e) {
+            throw new LabException("cannot lock " + lock + ": " + e.getMessage(), e);
         }
     }
 
