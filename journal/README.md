@@ -20,6 +20,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [11](11-codecs-are-compiled-for-the-jit.md) | Why were first calls so slow there? | Huge methods, and not Asyncify as we had guessed |
 | [28](28-the-native-engine-is-the-default.md) | The JVM engine, or native code? | Native, because it needs no warming up |
 | [41](41-first-calls-and-many-functions.md) | How does code reach a node before its first call? | Nodes load the newest builds unasked |
+| [71](71-a-deployment-waits-for-native-code.md) | What serves a function until it has been compiled? | Its older version. On the JVM engine, programs ran out of CPU time |
+| [72](72-code-is-collected-by-asking-the-homes.md) | When may old code be deleted? | Once no name points at it, and no home has an invocation that runs it |
 | [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? | Little. A decoder that skips detail gained far more |
 | [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? | A third and more, until checks were made together and before each loop |
 | [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? | Only each block's average is kept |
@@ -56,6 +58,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [18](18-copies-fill-as-they-are-read.md) | How do copies of a hot object spread? | Down a tree that crosses into each rack once |
 | [46](46-a-full-link-is-not-a-slow-holder.md) | Why did downloads break off on a busy link? | Readers took the link for a slow holder, and asked again |
 | [53](53-one-nodes-true-share.md) | Does a node cope with its share of 90 million objects? | Yes, in under 1 GiB |
+| [70](70-a-catalog-with-read-leases.md) | How do names and keys outlive any one group, and still get revoked? | Every node has them all, under a lease from the map or from a third of the shards |
 | [73](73-the-reserve-is-for-freeing-space.md) | What still works on a full disk? | Deleting, expiring, revoking and settling. New work is refused first |
 | [74](74-reads-wait-in-the-node.md) | Why did slow disks take consensus down? | The kernel's reading ahead filled the disk's queue. Now reads wait in the node |
 
