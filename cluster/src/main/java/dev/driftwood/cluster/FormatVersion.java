@@ -22,6 +22,7 @@ public enum FormatVersion {
     V9("7e01c05aad66", "Asking a node what it waits for, and trusting its disk"),
     V10("530a9d718a9e", "Final writes, routed ids and forks"),
     V11("620fbbeb9fd3", "The same bytes: the code that notes a member's cluster has moved"),
+    V12("020e65393a55", "A module's record says what it was prepared from"),
     ;
 
     private final String fingerprint;
