@@ -93,6 +93,13 @@ static sight perform(const dw_json *step) {
     dw_delete(key);
     return (sight){0};
   }
+  if (strcmp(action, "PUT") == 0) {
+    size_t size;
+    char *bytes = value_of(dw_json_member(step, "label")->string, &size);
+    dw_put(key, bytes, size, NULL);
+    free(bytes);
+    return (sight){0};
+  }
   return save(key, dw_json_member(step, "label")->string, strcmp(action, "APPEND") == 0,
               strcmp(action, "SWAP") == 0 ? version_read : DW_ALWAYS);
 }

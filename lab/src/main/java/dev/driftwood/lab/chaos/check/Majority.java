@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,9 @@ import java.util.stream.Stream;
 final class Majority {
     /** The recorder sees a new placement up to this much later than the cluster adopts it. */
     private static final long PLACEMENT_LAG_MICROS = 2_000_000;
+
+    /** Such an id names the hash of its home. An object's name has a slash, and the workload's ids have none. */
+    private static final Pattern ROUTED_ID = Pattern.compile("[^/]+@([0-9a-f]{16})");
 
     /** In order of time. They touch but do not overlap. */
     private final List<Outage> outages = new ArrayList<>();
@@ -88,9 +93,15 @@ final class Majority {
     private Stream<Span> outagesOf(Span span, Collection<String> keys) {
         return outages.stream()
                 .filter(outage -> outage.span().overlaps(span))
-                .filter(outage ->
-                        keys.stream().mapToLong(key -> KeyHash.of(key).value()).anyMatch(outage.inDoubt()))
+                .filter(outage -> keys.stream().mapToLong(Majority::hashOf).anyMatch(outage.inDoubt()))
                 .map(Outage::span);
+    }
+
+    private static long hashOf(String key) {
+        Matcher routed = ROUTED_ID.matcher(key);
+        return routed.matches()
+                ? Long.parseUnsignedLong(routed.group(1), 16)
+                : KeyHash.of(key).value();
     }
 
     /** The last placement that had been seen by then, and those that were seen just after. */

@@ -24,12 +24,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Walks an ended invocation's script beside its outcome. That shows whether the two agree, and turns the outcome into
  * accesses that are judged with everyone else's.
  */
 final class Replay {
+    private static final Set<String> SCRIPTED_FAILURES = Set.of("scripted", "trap");
+
     final List<Access> accesses = new ArrayList<>();
     final List<Violation> violations = new ArrayList<>();
 
@@ -63,7 +66,9 @@ final class Replay {
             reportOf(request, outcome)
                     .ifPresent(report -> follow(request.script().steps(), report.sights()));
         } else {
-            followBlind(request.script().steps(), outcome.succeeded());
+            boolean failedAsScripted =
+                    request.script().meantToFail() && SCRIPTED_FAILURES.contains(outcome.errorCode());
+            followBlind(request.script().steps(), outcome.succeeded() || failedAsScripted);
         }
         if (!listed.isEmpty()) {
             broke(Promise.ONCE, "it lists writes that its script does not make: " + listed);
@@ -115,9 +120,9 @@ final class Replay {
     private void write(Step step, long versionRead, Sight sight) {
         String key = step.keyAfterReading(versionRead);
         long condition = step.action() == Action.SWAP ? versionRead : Request.ALWAYS;
-        if (step.action() == Action.DELETE) {
+        if (step.action() == Action.DELETE || step.action() == Action.PUT) {
             if (!takeListed(step, condition)) {
-                broke(Promise.ONCE, "it succeeded without listing its delete of " + key);
+                broke(Promise.ONCE, "it succeeded without listing its " + step.action() + " of " + key);
             }
         } else if (step.action() == Action.SWAP && sight.version() == 0) {
             accesses.add(new Glimpse(key, by, new Sign.Failed(condition)));
@@ -131,15 +136,15 @@ final class Replay {
         }
     }
 
-    /** Without a report, the listed writes must still be the script's first ones, or all of them if it succeeded. */
-    private void followBlind(List<Step> steps, boolean succeeded) {
+    /** Without a report, the listed writes must still be the script's first ones, or all of them if it ran to its end. */
+    private void followBlind(List<Step> steps, boolean ranToItsEnd) {
         for (Step step : steps) {
             if (step.action().fails()) {
                 return;
             }
             if (step.action().writes() && !takeListed(step, Request.ALWAYS) && step.action() != Action.SWAP) {
-                if (succeeded) {
-                    broke(Promise.ONCE, "it succeeded without listing its write to " + step.keys());
+                if (ranToItsEnd) {
+                    broke(Promise.ONCE, "it ran to its end without listing its write to " + step.keys());
                 }
                 return;
             }

@@ -15,6 +15,8 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         /** Reads again through what the last READ opened. */
         REREAD,
         WRITE,
+        /** A blind write: the function is not told its version. */
+        PUT,
         /** Writes only if the object is still as the last read found it. */
         SWAP,
         APPEND,
@@ -29,7 +31,7 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         }
 
         public boolean writes() {
-            return this == WRITE || this == SWAP || this == APPEND || this == DELETE;
+            return this == WRITE || this == PUT || this == SWAP || this == APPEND || this == DELETE;
         }
 
         public boolean fails() {

@@ -1,8 +1,10 @@
 package dev.driftwood.lab.chaos.workload;
 
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Script;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,12 @@ public record Order(
         String arguments,
         Script script,
         @Nullable String result) {
+    /** The same, with an id whose home is in this object's shard. */
+    Order routedTo(String object) {
+        String hash = HexFormat.of().toHexDigits(KeyHash.of(object).value());
+        return new Order(id + "@" + hash, function, arguments, script, result);
+    }
+
     static Order ofProbe(String id, Script script) {
         return new Order(id, Request.Invoke.PROBE, Json.compact(script), script, null);
     }

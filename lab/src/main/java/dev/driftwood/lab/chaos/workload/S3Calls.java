@@ -86,8 +86,14 @@ record S3Calls(Clients clients) {
                         key.path("access_key").asText(), key.path("token").asText()));
     }
 
+    /** Whoever repeats a revocation that got no clear answer, and is told that there is no such key, takes it as done. */
     boolean revoke(Target node, AccessKey key) {
-        return ifOk(() -> node.http().send("DELETE", "/v1/keys/" + key.id())).isPresent();
+        try {
+            Response response = node.http().send("DELETE", "/v1/keys/" + key.id());
+            return response.ok() || response.status() == 404;
+        } catch (NoReplyException _) {
+            return false;
+        }
     }
 
     void use(Target node, AccessKey key, String object) {

@@ -85,6 +85,26 @@ final class Scripts {
         return finish();
     }
 
+    /** Mostly the blind write comes last, so that it can share a log entry with the outcome. */
+    Script putting(String key) {
+        switch (random.nextInt(4)) {
+            case 0 -> read(key);
+            case 1 -> append(List.of(keys.log(random)));
+            default -> read(keys.recent(random).any(random));
+        }
+        sometimesCompute();
+        write(Action.PUT, key);
+        switch (random.nextInt(12)) {
+            case 0 -> read(key);
+            case 1 -> append(List.of(keys.log(random)));
+            case 2 -> write(Action.PUT, key);
+            case 3 -> steps.add(new Step(random.nextBoolean() ? Action.FAIL : Action.TRAP, List.of(), null));
+            case 4 -> steps.add(new Step(Action.COMPUTE, List.of(), null));
+            default -> {}
+        }
+        return finish();
+    }
+
     Script swapping(String key) {
         read(key);
         write(Action.SWAP, key);

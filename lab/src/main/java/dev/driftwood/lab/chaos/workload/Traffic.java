@@ -12,6 +12,8 @@ public enum Traffic {
     TRANSFERS,
     /** Everybody wants the same two keys through every node, while they are overwritten. */
     VIRAL,
-    /** Mixed, by clients that back off. Some read with a tenant's key, and a few deploy or revoke. For long faults. */
+    /** Half are throngs. The others make a blind write, under an id that is routed to it. */
+    ROUTED,
+    /** Mixed and routed, by clients that back off. Some read with a tenant's key, and a few deploy or revoke. For long faults. */
     OUTAGE
 }

@@ -133,6 +133,7 @@ public final class Workload {
                         case THRONGS -> new Throngs(clients, shipped, this::newId, name, current, own).run();
                         case HOT_KEY -> pileOn(name, current, own);
                         case TRANSFERS -> transfer(name, current, own);
+                        case ROUTED -> route(name, current, own);
                         case OUTAGE -> administer(name, current, own);
                         case VIRAL -> new Craze(clients, this::newId, name, current, own).run();
                     }
@@ -240,6 +241,14 @@ public final class Workload {
         }
     }
 
+    private void route(String name, Keys keys, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            new RoutedCall(clients, shipped, this::newId, retries, name, keys, random).run();
+        } else {
+            new Throngs(clients, shipped, this::newId, name, keys, random).run();
+        }
+    }
+
     private void administer(String name, Keys keys, SplittableRandom random) {
         Administration owner = Objects.requireNonNull(administration);
         int permille = random.nextInt(1000);
@@ -249,6 +258,8 @@ public final class Workload {
             owner.rotateAKey(keys, random);
         } else if (permille < 100) {
             owner.readAsATenant(keys, random);
+        } else if (permille < 250) {
+            new RoutedCall(clients, shipped, this::newId, retries, name, keys, random).run();
         } else {
             runErrand(name, keys, random);
         }

@@ -133,6 +133,21 @@ class InvocationChecksTest {
     }
 
     @Test
+    void aBlindWriteThatTheOutcomeLeavesOutIsCaught() {
+        Invoke putter = probe(ID, step(Action.PUT, ID, KEY));
+        Standing outcome = succeeded(putter, List.of(saw(0)));
+        assertThat(story.call(putter, outcome).audit().find(ID, outcome).broken())
+                .containsExactly(Promise.ONCE);
+    }
+
+    @Test
+    void soIsOneThatATrapAfterItUndoes() {
+        story.call(probe(ID, step(Action.PUT, ID, KEY), step(Action.TRAP, "")), PENDING);
+        assertThat(story.audit().find(ID, HandMade.foundFailed("trap")).broken())
+                .containsExactly(Promise.ONCE);
+    }
+
+    @Test
     void twoOutcomesAreCaught() {
         story.call(APPENDER, APPENDED).find(ID, standing(200, "failed", new Write(LOG, 1)));
         assertThat(endingWithOneLine()).containsExactly(Promise.ONE_OUTCOME);

@@ -13,6 +13,7 @@ import static dev.driftwood.lab.chaos.history.Script.Action.APPEND;
 import static dev.driftwood.lab.chaos.history.Script.Action.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request;
@@ -72,6 +73,15 @@ class IsolationChecksTest {
         story.call(APPENDER, PENDING);
         loseTheShardOf(STRUCK, 100).after(31).find(ID, standing(503, ""));
         assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
+    void aRoutedIdHasItsHomeWithTheObjectThatItNames() {
+        String id = InvocationIds.routed(ID, STRUCK);
+        story.call(probe(id), PENDING);
+        loseTheShardOf(STRUCK, 100).after(120).find(id, STILL_PENDING);
+        assertThat(story.audit().find(id, succeeded(probe(id), List.of())).broken())
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,65 @@
+package dev.driftwood.lab.chaos.workload;
+
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+
+/**
+ * One invocation whose acceptance, last write and outcome may be committed in a single log entry. Most clients wait and
+ * do not resend, because a gateway that sees many resends has every send accepted first.
+ *
+ * @param newId puts an invocation's id on record for the audit
+ */
+record RoutedCall(
+        Clients clients,
+        Shipped shipped,
+        UnaryOperator<String> newId,
+        RetryPolicy retries,
+        String name,
+        Keys keys,
+        SplittableRandom random) {
+
+    void run() {
+        if (random.nextInt(5) == 0) {
+            Order order = random.nextBoolean() ? shipped.sample(name, keys, random) : shipped.media(name, keys, random);
+            send(routed(order, order.script().steps().getLast().keys().getFirst()));
+            return;
+        }
+        String key = switch (random.nextInt(4)) {
+            case 0 -> keys.register(random);
+            case 1 -> keys.slot(random);
+            default -> keys.own(name);
+        };
+        Order order = routed(Order.ofProbe(name, new Scripts(name, keys, random).putting(key)), key);
+        if (random.nextInt(30) == 0) {
+            invoker().race(order, Order.ofProbe(order.id(), new Scripts(name + "+rival", keys, random).putting(key)));
+        } else {
+            send(order);
+        }
+        if (random.nextBoolean()) {
+            clients.get(clients.any(random), key);
+        }
+    }
+
+    /** The suffix is only a hint, so some ids have none, and some have a wrong one. */
+    private Order routed(Order order, String output) {
+        Order routed = switch (random.nextInt(10)) {
+            case 0 -> order;
+            case 1 -> order.routedTo(keys.register(random));
+            default -> order.routedTo(output);
+        };
+        var _ = newId.apply(routed.id());
+        return routed;
+    }
+
+    private void send(Order order) {
+        if (random.nextInt(8) == 0) {
+            invoker().send(order);
+        } else {
+            invoker().await(clients.any(random), order);
+        }
+    }
+
+    private Invoker invoker() {
+        return new Invoker(clients, random, retries);
+    }
+}
