@@ -67,11 +67,43 @@ static const char *key_of(const dw_json *step, int64_t choice) {
   return key->string;
 }
 
+static int64_t version_read;
+
+static bool is_task(const dw_json *step) {
+  return step && strcmp(dw_json_member(step, "action")->string, "READ_IN_TASK") == 0;
+}
+
+static dw_bytes read_in_task(size_t index, void *first) {
+  const dw_json *step = first;
+  for (; index > 0; index--) step = step->next;
+  static sight seen;
+  dw_object object = {-1};
+  dw_try_open(key_of(step, 0), &object);
+  seen = object.descriptor < 0 ? (sight){0} : read_whole(object);
+  return (dw_bytes){(uint8_t *)&seen, sizeof seen};
+}
+
+// The first of several such steps in a row forks a task for each of them. The others take their results.
+static sight take_from_fork(const dw_json *step) {
+  static dw_bytes *results;
+  static size_t count, taken;
+  if (taken == count) {
+    count = taken = 0;
+    for (const dw_json *next = step; is_task(next); next = next->next) count++;
+    free(results);
+    results = dw_fork(count, read_in_task, (void *)step);
+  }
+  sight seen;
+  memcpy(&seen, results[taken++].bytes, sizeof seen);
+  version_read = seen.version;
+  return seen;
+}
+
 static sight perform(const dw_json *step) {
-  static int64_t version_read;
   static dw_object held = {-1};
   const char *action = dw_json_member(step, "action")->string;
 
+  if (is_task(step)) return take_from_fork(step);
   if (strcmp(action, "FAIL") == 0) dw_fail("scripted", "the script says to fail here");
   if (strcmp(action, "TRAP") == 0) __builtin_trap();
   if (strcmp(action, "COMPUTE") == 0) {

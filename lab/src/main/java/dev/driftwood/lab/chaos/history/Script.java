@@ -14,6 +14,8 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         READ,
         /** Reads again through what the last READ opened. */
         REREAD,
+        /** Reads its one key in a task. Several of these in a row are the tasks of one fork. */
+        READ_IN_TASK,
         WRITE,
         /** A blind write: the function is not told its version. */
         PUT,
@@ -27,7 +29,7 @@ public record Script(String author, List<Step> steps, int liveStateKib) {
         TRAP;
 
         public boolean reads() {
-            return this == READ || this == REREAD;
+            return this == READ || this == REREAD || this == READ_IN_TASK;
         }
 
         public boolean writes() {

@@ -29,7 +29,9 @@ record RoutedCall(
             case 1 -> keys.slot(random);
             default -> keys.own(name);
         };
-        Order order = routed(Order.ofProbe(name, new Scripts(name, keys, random).putting(key)), key);
+        var scripts = new Scripts(name, keys, random);
+        Order order =
+                routed(Order.ofProbe(name, random.nextInt(6) == 0 ? scripts.forking(key) : scripts.putting(key)), key);
         if (random.nextInt(30) == 0) {
             invoker().race(order, Order.ofProbe(order.id(), new Scripts(name + "+rival", keys, random).putting(key)));
         } else {

@@ -105,6 +105,22 @@ final class Scripts {
         return finish();
     }
 
+    /** One task reads the function's own write. A replay that saw other versions in its tasks would append elsewhere. */
+    Script forking(String output) {
+        String log = keys.log(random);
+        if (random.nextBoolean()) {
+            append(List.of(log));
+        }
+        for (int left = random.nextInt(1, 10); left > 0; left--) {
+            steps.add(new Step(Action.READ_IN_TASK, List.of(keys.recent(random).any(random)), null));
+        }
+        steps.add(new Step(Action.READ_IN_TASK, List.of(log), null));
+        append(keys.logs());
+        sometimesCompute();
+        write(Action.PUT, output);
+        return finish();
+    }
+
     Script swapping(String key) {
         read(key);
         write(Action.SWAP, key);
