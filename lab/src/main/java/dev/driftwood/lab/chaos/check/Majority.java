@@ -37,11 +37,14 @@ final class Majority {
     /** In order of time. They touch but do not overlap. */
     private final List<Outage> outages = new ArrayList<>();
 
+    private final boolean knowsPlacements;
+
     /** A span in which the same shards are in doubt, given by the hashes that they cover. */
     private record Outage(Span span, LongPredicate inDoubt) {}
 
     /** @param placements in order of time */
     Majority(Topology topology, List<Placement> placements, List<Fault> faults) {
+        this.knowsPlacements = !placements.isEmpty();
         var changes = new TreeSet<Long>();
         faults.forEach(fault ->
                 changes.addAll(List.of(fault.span().start(), fault.span().end())));
@@ -84,9 +87,12 @@ final class Majority {
         return new Span(Math.min(from, span.end()), span.end()).length();
     }
 
-    /** Whether there was a moment at which {@code key}'s shard had a majority while one of the others had none. */
+    /**
+     * Whether {@code key}'s shard had a majority at some moment when one of the others had none. Where the history does
+     * not say where the replicas were, that is possible in any outage.
+     */
     boolean outlasted(Span span, String key, Collection<String> others) {
-        Set<Span> own = outagesOf(span, List.of(key)).collect(toSet());
+        Set<Span> own = knowsPlacements ? outagesOf(span, List.of(key)).collect(toSet()) : Set.of();
         return outagesOf(span, others).anyMatch(Predicate.not(own::contains));
     }
 

@@ -224,6 +224,13 @@ class IsolationChecksTest {
     }
 
     @Test
+    void whichMayBeSoInAnyOutageIfNobodyRecordedWhereTheReplicasWere() {
+        story.call(probe(ID, step(APPEND, ID, LOG), step(READ, "", STRUCK)), PENDING);
+        story.fault(100, "kill", "s1", "s2").after(22).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).isEmpty();
+    }
+
+    @Test
     void aHeapThatGrowsInAnOutageIsCaught() {
         loseTheShardOf(STRUCK, 900).after(200).heap("s0", 100).after(200).heap("s0", 130);
         assertThat(story.broken()).isEmpty();
