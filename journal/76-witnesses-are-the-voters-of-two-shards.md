@@ -70,6 +70,7 @@ standby 0.1 s afterwards. One thing is lost: a fresh report is on three disks an
   storage node no longer stops those clusters.
 - **Uneven racks leave some nodes few witnesses.** With four storage nodes in three racks, the two that are alone in their racks vote in every shard. Each
   must be able to run with only the other, and so must hear from the other after a power cut.
+- While replicas move, a node in a small cluster may have fewer witnesses than usual, since [only the voters that will stay count](77-the-simulator-runs-the-witnesses.md#what-it-found).
 - A killed process can be cleared by one of three witnesses, where it was one of five.
 - A node that loses four of its six at once still waits for them. Both of those shards are then short of a voter, and one has no majority.
 

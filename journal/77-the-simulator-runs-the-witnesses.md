@@ -22,7 +22,11 @@ about 95 simulated seconds, and costs 60 ms of CPU.
 
 ## What it found
 
-It found no defect in the new logic, and three places where we had claimed too much. Each was a failure of a check as we first wrote it, and each is now
+It found one defect in the new logic, once a later change had shuffled the schedules. A node kept four witnesses, because that was more than it could
+have had from shards that were not moving. The last move ended, and a rack failed 0.1 s into the change of witnesses that followed. Now only the
+voters that will stay in a moving shard are chosen, unless that leaves fewer than three.
+
+It also found three places where we had claimed too much. Each was a failure of a check as we first wrote it, and each is now
 stated in [the reference](../docs/replication.md).
 
 | Runs | What happened | What changed |
@@ -31,4 +35,4 @@ stated in [the reference](../docs/replication.md).
 | 1 in 4,000 | A node was paused while one witness was replaced by a new disk, and woke when another was cut off | The promise is for nodes that are in touch while replicas move. The map [cannot excuse a witness](55-lost-witnesses-may-return.md) |
 | 1 in 10,000 | With no witness to spare, and syncs of up to a second at both ends, a lease lapsed for a moment | The limit is stated as 0.75 s, and the simulated disks keep to it |
 
-A fourth failure was the simulator's own: a node that could reach only one peer was never sent the map.
+Two more failures were the simulator's own. A node that could reach only one peer was never sent the map, and that peer could be a node that had not joined yet.

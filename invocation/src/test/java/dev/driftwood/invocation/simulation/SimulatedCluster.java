@@ -199,7 +199,9 @@ final class SimulatedCluster {
 
     private Stream<SimulatedMachine> relayOf(SimulatedMachine machine) {
         return machine.state == State.RUNNING
-                ? cuts.getOrDefault(machine, List.of()).stream().filter(this::isReachable)
+                ? cuts.getOrDefault(machine, List.of()).stream()
+                        .filter(peer ->
+                                isReachable(peer) && map.member(peer.id()).isPresent())
                 : Stream.empty();
     }
 

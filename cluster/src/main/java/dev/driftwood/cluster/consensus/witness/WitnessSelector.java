@@ -1,7 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingInt;
 
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Chooses a disk's witnesses so that they are never less available than the shards. Any choice would be safe.
@@ -28,7 +28,9 @@ import java.util.Set;
  * came before, a rack holds no more witnesses than it holds voters of those two shards. Compute nodes are never chosen,
  * because they can all fail at no cost to any shard.
  *
- * <p>Shards that are moving are avoided too, so that as a rule the witnesses change before their shard's voters do.
+ * <p>Of a shard that is moving, only the voters that will stay are chosen, so that the invariant holds before, during and
+ * after the move. The exception is a cluster so small that this would leave fewer than three healthy witnesses. There they
+ * change a moment after the voters have, since with two a restart needs both for as long as the move takes.
  *
  * @param silent nodes that have lately failed to answer this one
  */
@@ -41,17 +43,18 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
     /** Only pairs among this many of the most promising shards are compared. */
     private static final int SHORTLIST = 32;
 
-    private static final Comparator<Candidate> MOST_PROMISING_FIRST = comparingInt(Candidate::healthy)
-            .thenComparing(Candidate::isSettled)
+    private static final Comparator<Candidate> MOST_PROMISING_FIRST = comparing(Candidate::isSettled)
+            .thenComparingInt(Candidate::healthy)
             .thenComparingInt(Candidate::retained)
             .reversed()
             .thenComparingLong(Candidate::lot);
 
     /** Size comes before health, because a silent witness that returns may be the one that a restart needs. */
     private static final Comparator<Candidate> BEST_FIRST = comparing(Candidate::canConfirmRounds)
+            .thenComparing(Candidate::canStartWithoutOne)
+            .thenComparing(Candidate::isSettled)
             .thenComparingInt(Candidate::staying)
             .thenComparingInt(Candidate::spare)
-            .thenComparing(Candidate::isSettled)
             .thenComparingInt(Candidate::retained)
             .reversed()
             .thenComparingLong(Candidate::lot);
@@ -59,6 +62,7 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
     /**
      * Some nodes that could be witnesses together, and counts of those among them that have each quality.
      *
+     * @param isSettled none of them is about to leave the shard that it was chosen by
      * @param answering neither silent nor lost
      * @param staying neither lost nor draining. Nodes that were drained are likely to be switched off together
      * @param healthy both answering and staying
@@ -69,6 +73,10 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
             List<NodeId> nodes, boolean isSettled, int answering, int staying, int healthy, int retained, long lot) {
         boolean canConfirmRounds() {
             return answering >= WitnessQuorum.writeQuorumOf(nodes.size());
+        }
+
+        boolean canStartWithoutOne() {
+            return staying >= VOTERS_OF_A_SHARD;
         }
 
         int spare() {
@@ -96,7 +104,7 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
                 choices.stream().min(BEST_FIRST).map(Candidate::nodes).orElse(List.of()), map);
     }
 
-    /** Whether the current witnesses keep the invariant. They cease to when the replicas that they were chosen by move. */
+    /** Whether the current witnesses keep the invariant, and will once the moves that are under way are done. */
     boolean keepsInvariant() {
         List<NodeId> nodes = List.copyOf(current.members());
         var pairsInOneShard = new ArrayList<Integer>();
@@ -132,29 +140,32 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
 
     private boolean shareShard(NodeId one, NodeId other) {
         return map.groupsOn(one).stream()
-                .anyMatch(
-                        group -> group.id() instanceof ShardId && group.voters().containsAll(List.of(one, other)));
+                .anyMatch(group -> group.id() instanceof ShardId
+                        && group.voters().containsAll(List.of(one, other))
+                        && group.wanted().containsAll(List.of(one, other)));
     }
 
     private List<Candidate> shortlist() {
         var seen = new HashSet<List<NodeId>>();
         return map.groups().stream()
                 .filter(group -> group.id() instanceof ShardId)
-                .map(group -> rate(otherVoters(group), group.isSettled()))
+                .flatMap(this::candidatesOf)
                 .sorted(MOST_PROMISING_FIRST)
                 .filter(shard -> !shard.nodes().isEmpty() && seen.add(shard.nodes()))
                 .limit(SHORTLIST)
                 .toList();
     }
 
-    /** A fourth voter that is about to leave the shard is left out. */
-    private List<NodeId> otherVoters(Group shard) {
-        return shard.voters().stream()
-                .sorted(comparing(voter -> !shard.wanted().contains(voter)))
-                .limit(VOTERS_OF_A_SHARD)
+    /** Its other voters, and those of them that will stay. One is no choice by itself, since the shard can do without it. */
+    private Stream<Candidate> candidatesOf(Group shard) {
+        List<NodeId> others = shard.voters().stream()
                 .filter(voter -> !voter.equals(self) && map.member(voter).isPresent())
-                .sorted()
                 .toList();
+        List<NodeId> staying = others.stream().filter(shard.wanted()::contains).toList();
+        return Stream.of(staying, others)
+                .distinct()
+                .filter(nodes -> nodes.size() > 1 || nodes.equals(others))
+                .map(nodes -> rate(nodes.subList(0, Math.min(nodes.size(), VOTERS_OF_A_SHARD)), nodes.equals(staying)));
     }
 
     private static List<NodeId> union(List<NodeId> first, List<NodeId> second) {
