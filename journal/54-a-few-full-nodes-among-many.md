@@ -60,6 +60,8 @@ shorter, and every snapshot that it tried to send failed. It needs names of diff
 
 ## Where it stops
 
+[Entry 78](78-a-starved-node-does-only-consensus.md) has since moved this limit.
+
 `./driftwood chaos --faults starve --traffic hot_key` caps two or three holders of one shard at 0.04 to 0.15 of a core. **It still has
 late outcomes.** An idle node needs 0.04. At 0.10, a health check takes up to 2 s, and the node cannot hear its witnesses in time,
 so it stops acknowledging and reports itself not ready. Its shard then has no majority that can commit, and its invocations

@@ -41,6 +41,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [27](27-shed-by-the-queue-that-work-meets.md) | What should a gateway refuse work by? | The queue that such work last met, wherever that was |
 | [52](52-pace-by-the-wait-for-a-thread.md) | Why did an overloaded cluster answer late? | The JDK's scheduler starved timeouts, and much work was never shed |
 | [54](54-a-few-full-nodes-among-many.md) | What if only a few nodes among hundreds are full? | They hid in an average, which broke the first promise. Now they say so, and others take their work |
+| [78](78-a-starved-node-does-only-consensus.md) | What should a node do with a tenth of a core? | Consensus, and nothing else. Below 0.08 of a core, outcomes are still late |
 | [58](58-the-holders-say-what-is-hot.md) | How do hundreds of gateways learn that an object is hot? | Its holders count look-ups, and say so in each reply |
 | [57](57-budgets-that-fit-the-heap.md) | How did a node run out of heap with every budget kept? | The budgets added up to more than the heap. Now they are sized from it |
 | [50](50-a-viral-object-at-full-size.md) | What breaks at 6,000 calls a second for one object? | One key's leader, followers that give up together, and copies that never finish |
@@ -103,6 +104,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [20](20-versions-replace-the-search.md) | How is a long history checked for linearizability? | By sorting on versions, with no search |
 | [77](77-the-simulator-runs-the-witnesses.md) | Can the simulator find what witnesses do to availability? | Yes, now that it runs them. It also corrected three of our claims |
 | [82](82-checking-what-a-fault-should-not-touch.md) | Why did a thousand faults not show that one rack stops the rest? | They were short, and nothing judged the bystanders. Both have changed |
+| [77](77-the-simulator-runs-the-witnesses.md) | Can the simulator find what witnesses do to availability? | Yes, now that it runs them. It found a defect, and corrected three of our claims |
 | [24](24-breaking-it-on-purpose.md) | Can the checker fail? | It catches six deliberate breakages, and missed four at first |
 | [21](21-power-loss-on-one-host.md) | How is power cut on one host? | Each node's file system is shut down unflushed |
 | [02](02-every-lab-address-is-loopback.md) | How do many test clusters share a host? | Each node has loopback addresses of its own |

@@ -94,9 +94,14 @@ public final class Gateway implements AutoCloseable {
                 .flatMap(List::stream)
                 .toList();
         var json = new JsonApi(endpoints, admission("http_requests", quarter, node.turnstile(), meters));
-        var router = new Router(authenticator, settings.addressing(), json, s3, meters);
+        var router = new Router(
+                authenticator, settings.addressing(), json, s3, node.transport().lag()::isStarved, meters);
         this.server = new HttpServer(
-                settings.address(), settings.tls(), HttpLimits.within(settings.connectionBytes()), router);
+                settings.address(),
+                settings.tls(),
+                HttpLimits.within(settings.connectionBytes()),
+                router,
+                node.transport().lag()::isStarved);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
                 .description("Open client connections")
                 .register(meters);

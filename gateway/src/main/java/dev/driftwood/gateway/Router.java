@@ -21,7 +21,9 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -39,17 +41,28 @@ final class Router implements Handler {
     /** Chromium's player fetches a clip again from the page that it builds, which needs the origin but no script. */
     private static final Pattern PLAYED = Pattern.compile("(audio|video)/[\\w.-]+( *;[^,]*)?");
 
+    /** All that a node answers while it is starved of CPU. */
+    private static final Set<String> FOR_OPERATORS = Set.of("/v1/health", "/metrics");
+
     private final Authenticator authenticator;
     private final HostAddressing addressing;
     private final JsonApi json;
     private final S3Api s3;
+    private final BooleanSupplier isStarved;
     private final Meter.MeterProvider<Timer> requests;
 
-    Router(Authenticator authenticator, HostAddressing addressing, JsonApi json, S3Api s3, MeterRegistry meters) {
+    Router(
+            Authenticator authenticator,
+            HostAddressing addressing,
+            JsonApi json,
+            S3Api s3,
+            BooleanSupplier isStarved,
+            MeterRegistry meters) {
         this.authenticator = authenticator;
         this.addressing = addressing;
         this.json = json;
         this.s3 = s3;
+        this.isStarved = isStarved;
         this.requests = Timer.builder("driftwood.http.requests")
                 .description("Client requests, until the last byte of their response")
                 .serviceLevelObjectives(BUCKETS)
@@ -64,6 +77,10 @@ final class Router implements Handler {
         Api api = bucket.isEmpty() && json.owns(exchange.rawPath()) ? json : s3;
         String operation = "unrouted";
         try {
+            if (isStarved.getAsBoolean() && !(api == json && FOR_OPERATORS.contains(exchange.rawPath()))) {
+                throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                        "This node is starved of CPU. Nothing was done: try again at another node.");
+            }
             Request request = exchange.request();
             if (bucket.isPresent()) {
                 Target target = request.target().inBucket(ObjectName.checkBucket(bucket.get()));

@@ -209,7 +209,7 @@ public final class Invocations {
     private Entry askHome(Entry known) {
         try {
             String id = known.getRequest().getId();
-            return !breaker.isOpen(InvocationIds.homeOf(id)) && host.admitQuestion()
+            return breaker.mayAnswer(InvocationIds.homeOf(id)) && host.admitQuestion()
                     ? homes.find(id).orElse(known)
                     : known;
         } catch (HomeUnreachable _) {

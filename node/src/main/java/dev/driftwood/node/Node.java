@@ -75,8 +75,9 @@ final class Node implements AutoCloseable {
         membership.start();
         store.start();
 
-        Supplier<Readiness> readiness =
-                () -> readiness(maps.current().member(identity.id()).isPresent(), membership);
+        Supplier<Readiness> readiness = () -> transport.lag().isStarved()
+                ? Readiness.STARVED
+                : readiness(maps.current().member(identity.id()).isPresent(), membership);
         var services = new Gateway.Services(
                 transport, maps, groups, membership, store, functions, turnstile, readiness, meters::scrape);
         gateway = own(new Gateway(config.gateway(), services, meters));
@@ -107,7 +108,7 @@ final class Node implements AutoCloseable {
         if (!isMember) {
             return Readiness.JOINING;
         }
-        if (groups.witnesses().waitingFor().isPresent()) {
+        if (groups.isWaitingForWitnesses()) {
             return Readiness.WAITING_FOR_WITNESSES;
         }
         if (!membership.isReady()) {

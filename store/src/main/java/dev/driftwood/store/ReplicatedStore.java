@@ -74,7 +74,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         Custody custody = new Custody(shelf);
         Puller puller = new Puller(transport, maps, liveness, meters);
         shards = new Shards(groups, maps);
-        upkeep = new Upkeep(new Upkeep.Node(transport.self(), settings, shards, shelf, custody), puller, meters);
+        upkeep = new Upkeep(
+                new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved),
+                puller,
+                meters);
         versions = new Versions(shards, new ReplicaLookUps(transport, maps, shards), sixteenth);
         listings = new Budget("listings", Math.max(LISTING_MEMORY_BYTES, sixteenth));
         RemoteFiles remote = new RemoteFiles(

@@ -51,4 +51,9 @@ public interface Groups extends GroupCalls {
      * is asked only once the replica has applied the roster that names it as a listener.
      */
     void promoteWhen(Predicate<Replica> condition);
+
+    /** Whether this node's replicas are held back by witnesses that do not answer. */
+    default boolean isWaitingForWitnesses() {
+        return false;
+    }
 }

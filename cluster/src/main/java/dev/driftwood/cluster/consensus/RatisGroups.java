@@ -150,6 +150,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
         return host.witnesses().isVouchedFor() || !host.witnesses().needsWitnesses();
     }
 
+    @Override
+    public boolean isWaitingForWitnesses() {
+        return host.witnesses().waitingFor().isPresent();
+    }
+
     public Witnesses witnesses() {
         return host.witnesses();
     }

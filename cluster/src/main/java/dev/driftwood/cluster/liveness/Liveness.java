@@ -36,6 +36,29 @@ public final class Liveness {
         return transport.isSwamped(node);
     }
 
+    /** Whether the node gets so little CPU that it should be asked only for what nobody else can do. */
+    public boolean isStarved(NodeId node) {
+        return transport.isStarved(node);
+    }
+
+    /** Whether a majority of these voters can be had only with the help of a starved one. */
+    public boolean needsStarvedVoter(Collection<NodeId> voters) {
+        return voters.stream().anyMatch(this::isStarved)
+                && !hasWellMajority(voters)
+                && voters.stream()
+                                .filter(voter -> isStarved(voter) || !isSuspect(voter))
+                                .count()
+                        > voters.size() / 2;
+    }
+
+    /** Whether a majority of these voters is neither suspect nor starved. */
+    public boolean hasWellMajority(Collection<NodeId> voters) {
+        return voters.stream()
+                        .filter(voter -> !isStarved(voter) && !isSuspect(voter))
+                        .count()
+                > voters.size() / 2;
+    }
+
     /** The same nodes in the same order, but with the suspects moved to the end. */
     public List<NodeId> suspectsLast(Collection<NodeId> nodes) {
         var trusted = new ArrayList<NodeId>();

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * asks for a probe. However much work waits for a shard, this node has one probe of it in flight, and probes follow each
  * other until one is answered. A healthy shard is never probed and takes no memory here.
  *
+ * <p>A shard that needs a starved node for its majority still commits, but only enough to end the work that it has. New work
+ * is turned away from it at once, and it is not probed, since probes would use up what little it can do.
+ *
  * <p>The breaker is a hint. A mistake makes a request wait or be refused, and cannot change an answer.
  */
 public final class ShardCircuitBreaker {
@@ -41,6 +44,11 @@ public final class ShardCircuitBreaker {
         /** Whether a majority of the shard's holders is suspected of being dead, cut off or starved. Never blocks. */
         boolean looksDown(ShardId shard);
 
+        /** Whether the shard has a majority only with a node that is starved of CPU. Never blocks. */
+        default boolean isStarved(ShardId shard) {
+            return false;
+        }
+
         /** Whether a linearizable read of the key's shard succeeds within {@code patience}. */
         boolean answers(KeyHash key, Duration patience);
     }
@@ -49,6 +57,8 @@ public final class ShardCircuitBreaker {
     public enum Status {
         /** It answered a probe a moment ago. */
         ANSWERING,
+        /** It commits slowly, and should be asked only for what ends an invocation. */
+        STARVED,
         /** A probe is under way, and it is too early to tell. */
         UNKNOWN,
         /** It has answered no probe for {@link ShardCircuitBreaker#OUTAGE} or longer. */
@@ -69,10 +79,18 @@ public final class ShardCircuitBreaker {
     /** Whether work that needs the key's shard should give up at once. */
     public boolean isOpen(KeyHash key) {
         ShardId shard = shards.shardFor(key);
+        if (shards.isStarved(shard)) {
+            return true;
+        }
         boolean looksDown = shards.looksDown(shard);
         Circuit circuit = looksDown ? circuitOf(key) : circuits.get(shard);
         return circuit != null
                 && (circuit.status() == Status.DOWN || (looksDown && circuit.isSilentFor(CORROBORATED_SILENCE)));
+    }
+
+    /** Whether it is worth asking the key's shard how accepted work has ended. A starved shard still answers that. */
+    public boolean mayAnswer(KeyHash key) {
+        return isStarved(shards.shardFor(key)) || !isOpen(key);
     }
 
     /** For work that needs every shard, such as a listing. */
@@ -82,7 +100,11 @@ public final class ShardCircuitBreaker {
 
     /** Starts to probe the key's shard, unless that is under way or has just been answered. */
     public Status probe(KeyHash key) {
-        return circuitOf(key).status();
+        return isStarved(shards.shardFor(key)) ? Status.STARVED : circuitOf(key).status();
+    }
+
+    public boolean isStarved(ShardId shard) {
+        return shards.isStarved(shard);
     }
 
     public long shardsDown() {
@@ -93,7 +115,7 @@ public final class ShardCircuitBreaker {
 
     /** Call this a few times a second. */
     public void tick() {
-        circuits.values().removeIf(Circuit::isStale);
+        circuits.values().removeIf(circuit -> circuit.isStale() || isStarved(circuit.shard));
         circuits.values().forEach(Circuit::probeIfIdle);
     }
 

@@ -26,7 +26,7 @@ public record ClusterStatus(
         long epoch, boolean settled, int shards, int moving, int degraded, List<String> mapGroup, List<Node> nodes) {
 
     /**
-     * @param state one of {@code up}, {@code waiting}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
+     * @param state one of {@code up}, {@code waiting}, {@code starved}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
@@ -42,7 +42,8 @@ public record ClusterStatus(
             int leaders,
             List<String> waitingFor) {}
 
-    static ClusterStatus of(ClusterMap map, Set<NodeId> suspects, Map<NodeId, List<String>> waiting) {
+    static ClusterStatus of(
+            ClusterMap map, Set<NodeId> suspects, Predicate<NodeId> isStarved, Map<NodeId, List<String>> waiting) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
                 || waiting.containsKey(node)
                 || map.member(node).map(Member::lost).orElse(true);
@@ -65,12 +66,12 @@ public record ClusterStatus(
                         .map(member -> describe(
                                 map,
                                 member,
-                                suspects.contains(member.id()),
+                                healthOf(member.id(), suspects, isStarved),
                                 waiting.getOrDefault(member.id(), List.of())))
                         .toList());
     }
 
-    private static Node describe(ClusterMap map, Member member, boolean suspect, List<String> waitingFor) {
+    private static Node describe(ClusterMap map, Member member, String health, List<String> waitingFor) {
         NodeId id = member.id();
         List<Group> shards = map.groupsOn(id).stream()
                 .filter(group -> group.id() instanceof ShardId)
@@ -81,20 +82,27 @@ public record ClusterStatus(
                 member.role().name().toLowerCase(Locale.ROOT),
                 member.rack(),
                 member.address().toString(),
-                waitingFor.isEmpty() ? stateOf(map, member, suspect) : "waiting",
+                waitingFor.isEmpty() ? stateOf(map, member, health) : "waiting",
                 count(shards, group -> group.voters().contains(id)),
                 count(shards, group -> group.preferredLeader().equals(id)),
                 waitingFor);
     }
 
-    private static String stateOf(ClusterMap map, Member member, boolean suspect) {
+    private static String stateOf(ClusterMap map, Member member, String health) {
         if (member.lost()) {
             return "lost";
         }
         if (member.draining()) {
             return map.groupsOn(member.id()).isEmpty() ? "drained" : "draining";
         }
-        return suspect ? "suspect" : "up";
+        return health;
+    }
+
+    private static String healthOf(NodeId node, Set<NodeId> suspects, Predicate<NodeId> isStarved) {
+        if (isStarved.test(node)) {
+            return "starved";
+        }
+        return suspects.contains(node) ? "suspect" : "up";
     }
 
     private static int count(List<Group> groups, Predicate<Group> condition) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,12 +42,14 @@ final class Gossip implements AutoCloseable {
     private final Transport transport;
     private final MapCache maps;
     private final List<Address> seeds;
+    private final BooleanSupplier isWaitingForWitnesses;
     private final Chore telling = new Chore("map-telling", RESTING_INTERVAL, this::tell);
     private final Chore fetching = new Chore("map-fetching", RESTING_INTERVAL, this::fetch);
     private final AtomicReference<Optional<Address>> knowsBetter = new AtomicReference<>(Optional.empty());
     private long toldEpoch;
 
-    Gossip(Transport transport, MapCache maps, List<Address> seeds) {
+    Gossip(Transport transport, MapCache maps, List<Address> seeds, BooleanSupplier isWaitingForWitnesses) {
+        this.isWaitingForWitnesses = isWaitingForWitnesses;
         this.transport = transport;
         this.maps = maps;
         this.seeds = seeds;
@@ -62,6 +65,16 @@ final class Gossip implements AutoCloseable {
 
     /** Compares maps with whoever listens at the address, and returns who that was. Empty if nobody answered. */
     Optional<NodeId> compareWith(Address address) {
+        return exchangeWith(address).map(reply -> NodeId.parse(reply.getNode()));
+    }
+
+    /** That very member's reply, if it gives one. */
+    Optional<SyncReply> call(Member member) {
+        return exchangeWith(member.address())
+                .filter(reply -> reply.getNode().equals(member.id().toString()));
+    }
+
+    private Optional<SyncReply> exchangeWith(Address address) {
         ClusterMap map = maps.current();
         var sync = Sync.newBuilder()
                 .setCluster(map.cluster())
@@ -72,7 +85,7 @@ final class Gossip implements AutoCloseable {
             if (reply.hasUpdate()) {
                 maps.offer(reply.getUpdate());
             }
-            return Optional.of(NodeId.parse(reply.getNode()));
+            return Optional.of(reply);
         } catch (CallFailed _) {
             return Optional.empty();
         }
@@ -80,7 +93,7 @@ final class Gossip implements AutoCloseable {
 
     /** Whether that very member answers. A node with an empty disk in its place learns of the cluster by being asked. */
     boolean answers(Member member) {
-        return compareWith(member.address()).equals(Optional.of(member.id()));
+        return call(member).isPresent();
     }
 
     /** Whom a node tells of a new map. One that is not a member yet takes the place that its id would have. */
@@ -106,7 +119,10 @@ final class Gossip implements AutoCloseable {
         if (map.isFounded() && theirs.getEpoch() > 0 && theirs.getCluster() != map.cluster()) {
             throw new CallFailed.Refused("this node belongs to another cluster");
         }
-        var reply = SyncReply.newBuilder().setNode(transport.self().toString());
+        var reply = SyncReply.newBuilder()
+                .setNode(transport.self().toString())
+                .setStarved(transport.lag().isStarved())
+                .setWaiting(isWaitingForWitnesses.getAsBoolean());
         if (theirs.getEpoch() > map.epoch()) {
             fetchSoon(caller.address());
         } else if (theirs.getEpoch() < map.epoch()) {

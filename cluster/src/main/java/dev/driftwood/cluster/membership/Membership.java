@@ -13,6 +13,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Role;
+import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.Drain;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.transport.Address;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * This node's part in keeping the cluster together.
@@ -75,7 +77,7 @@ public final class Membership implements AutoCloseable {
         this.transport = transport;
         this.maps = maps;
         this.mapLog = new MapLog(groups, maps);
-        this.gossip = new Gossip(transport, maps, settings.seeds());
+        this.gossip = new Gossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses);
         this.discovery = new Discovery(self, settings, transport, maps, gossip);
         this.enrolment = new Enrolment(self, identity, discovery, gossip, mapLog);
         this.steward = new Steward(mapLog, gossip, settings.lostAfter());
@@ -106,28 +108,40 @@ public final class Membership implements AutoCloseable {
                         .allMatch(group -> mapLog.groups().replica(group.id()).isPresent());
     }
 
-    /** As fresh as the map's group can make it within a second or two, and otherwise from this node's own knowledge. It costs a message to each storage node. */
+    /**
+     * As fresh as the map's group can make it within a second or two. Nodes that its leader found impaired are asked what is
+     * wrong. If it has no leader, every storage node is asked.
+     */
     public ClusterStatus status() {
+        Optional<Absentees> rollCall = lastRollCall();
+        ClusterMap map = maps.current();
         var suspects = new HashSet<NodeId>();
+        rollCall.ifPresent(found -> found.getNodesList().forEach(node -> suspects.add(NodeId.parse(node))));
+        Stream<NodeId> doubtful = rollCall.isPresent()
+                ? rollCall.get().getImpairedList().stream().map(NodeId::parse)
+                : map.members().stream()
+                        .filter(member -> member.role() == Role.STORAGE && !member.lost())
+                        .map(Member::id);
+        var waiting = new WitnessAdmin(transport)
+                .waitingAmong(
+                        doubtful.filter(node -> !transport.isUnresponsive(node) && !transport.isStarved(node))
+                                .toList(),
+                        Deadline.after(STATUS_WAIT));
+        map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
+        return ClusterStatus.of(map, suspects, transport::isStarved, waiting);
+    }
+
+    /** Brings the map up to date too. */
+    private Optional<Absentees> lastRollCall() {
         try {
             mapLog.latest(Deadline.after(STATUS_WAIT));
             NodeId leader = mapLog.groups().leader(GroupId.MAP).orElseThrow(() -> new NotApplied("no leader is known"));
-            transport
-                    .call(leader, Steward.ABSENTEES, Empty.getDefaultInstance(), Deadline.after(STATUS_WAIT))
-                    .getNodesList()
-                    .forEach(node -> suspects.add(NodeId.parse(node)));
+            return Optional.of(
+                    transport.call(leader, Steward.ABSENTEES, Empty.getDefaultInstance(), Deadline.after(STATUS_WAIT)));
         } catch (NotApplied | CallFailed _) {
             // An operator needs an answer most when the map's group has none.
+            return Optional.empty();
         }
-        ClusterMap map = maps.current();
-        List<NodeId> answering = map.members().stream()
-                .filter(member -> member.role() == Role.STORAGE && !member.lost())
-                .map(Member::id)
-                .filter(node -> !suspects.contains(node) && !transport.isUnresponsive(node))
-                .toList();
-        var waiting = new WitnessAdmin(transport).waitingAmong(answering, Deadline.after(STATUS_WAIT));
-        map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
-        return ClusterStatus.of(map, suspects, waiting);
     }
 
     /** Has the node's replicas moved away, whether it is running or not. It is safe to ask again. */

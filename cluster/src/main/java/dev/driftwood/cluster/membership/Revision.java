@@ -33,7 +33,9 @@ final class Revision {
         if (!changed.isEmpty() || !forgotten.isEmpty()) {
             return Optional.of(map.next(changed, List.of(), forgotten));
         }
-        List<Group> moves = Planner.plan(map, attendance.silent());
+        // A node that stays starved loses its replicas but not its membership, and gets its share again once it is
+        // well.
+        List<Group> moves = Planner.plan(map.assumingLost(attendance.unfitTooLong()), attendance.unfit());
         return moves.isEmpty() ? Optional.empty() : Optional.of(map.next(List.of(), moves));
     }
 

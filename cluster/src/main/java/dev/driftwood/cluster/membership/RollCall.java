@@ -6,18 +6,18 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Absences;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.membership.wire.SyncReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * One term's search for lost members, by the map's leader. Each round calls the next few members in turn, and all that
- * were silent. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
+ * were silent or impaired. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
  * after 40 s at most among 600 nodes, against the minutes that it takes to be declared lost.
  */
 final class RollCall {
@@ -28,15 +28,29 @@ final class RollCall {
      * What one round found.
      *
      * @param returned members that were lost and have answered
+     * @param unfit members that are silent or starved of CPU, and so must be given nothing
+     * @param unfitTooLong those that have been one or the other for as long as it takes to be declared lost
      */
-    record Attendance(Set<NodeId> silent, Set<NodeId> overdue, Set<NodeId> returned) {
-        static final Attendance FULL = new Attendance(Set.of(), Set.of(), Set.of());
+    record Attendance(
+            Set<NodeId> silent,
+            Set<NodeId> overdue,
+            Set<NodeId> returned,
+            Set<NodeId> unfit,
+            Set<NodeId> unfitTooLong) {
+        static final Attendance FULL = new Attendance(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
     }
 
     private final long term;
     private final Gossip gossip;
     private final MapLog mapLog;
     private final Absences absences;
+
+    /** Counts starvation as well as silence, since a starved node often answers too late. */
+    private final Absences unfitness;
+
+    /** Members whose last answer said that they are starved, or that they wait for their witnesses. */
+    private Set<NodeId> impaired = Set.of();
+
     private int turn;
     private long lastRoundNanos = System.nanoTime();
 
@@ -45,37 +59,53 @@ final class RollCall {
         this.gossip = gossip;
         this.mapLog = mapLog;
         this.absences = new Absences(lostAfter);
+        this.unfitness = new Absences(lostAfter);
     }
 
     long term() {
         return term;
     }
 
+    Set<NodeId> impaired() {
+        return impaired;
+    }
+
     Attendance call() {
         ClusterMap map = mapLog.maps().current();
-        Map<Member, Boolean> answers = FanOut.ask(due(map), member -> Optional.of(gossip.answers(member)));
-        var byId = new HashMap<NodeId, Boolean>();
-        answers.forEach((member, answered) -> byId.put(member.id(), answered));
-        boolean hasMajority = !byId.containsValue(false) || reachesMajority();
+        List<Member> called = due(map);
+        Map<Member, SyncReply> replies = FanOut.ask(called, gossip::call);
+        var answered = new HashMap<NodeId, Boolean>();
+        var fit = new HashMap<NodeId, Boolean>();
+        for (Member member : called) {
+            SyncReply reply = replies.get(member);
+            answered.put(member.id(), reply != null);
+            fit.put(member.id(), reply != null && !reply.getStarved());
+        }
+        boolean hasMajority = !fit.containsValue(false) || reachesMajority();
         long now = System.nanoTime();
-        absences.record(map, byId, Duration.ofNanos(now - lastRoundNanos), hasMajority);
+        Duration length = Duration.ofNanos(now - lastRoundNanos);
+        absences.record(map, answered, length, hasMajority);
+        unfitness.record(map, fit, length, hasMajority);
         lastRoundNanos = now;
-        Set<NodeId> returned = answers.keySet().stream()
-                .filter(member -> member.lost() && answers.getOrDefault(member, false))
-                .map(Member::id)
+        impaired = replies.entrySet().stream()
+                .filter(each -> each.getValue().getStarved() || each.getValue().getWaiting())
+                .map(each -> each.getKey().id())
                 .collect(Collectors.toUnmodifiableSet());
-        return new Attendance(absences.silent(), absences.overdue(), returned);
+        Set<NodeId> returned =
+                replies.keySet().stream().filter(Member::lost).map(Member::id).collect(Collectors.toUnmodifiableSet());
+        return new Attendance(absences.silent(), absences.overdue(), returned, unfitness.silent(), unfitness.overdue());
     }
 
     private List<Member> due(ClusterMap map) {
         List<Member> members = map.members();
-        Set<NodeId> silent = absences.silent();
+        Set<NodeId> unfit = unfitness.silent();
         var due = new ArrayList<Member>();
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
             if (Math.floorMod(i - turn, members.size()) < CALLED_IN_TURN
                     || member.lost()
-                    || silent.contains(member.id())) {
+                    || unfit.contains(member.id())
+                    || impaired.contains(member.id())) {
                 due.add(member);
             }
         }

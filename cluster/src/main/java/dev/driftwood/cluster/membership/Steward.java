@@ -20,6 +20,7 @@ import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class Steward implements AutoCloseable {
     private final Chore revising = new Chore("map-revision", RollCall.INTERVAL, this::revise);
     private final Chore calling = new Chore("roll-call", RollCall.INTERVAL, this::callRoll);
     private volatile Attendance attendance = Attendance.FULL;
+    private volatile Set<NodeId> impaired = Set.of();
     private @Nullable RollCall rollCall;
     private @Nullable Grounds contentWith;
 
@@ -59,6 +61,7 @@ final class Steward implements AutoCloseable {
                         .addAllNodes(attendance.silent().stream()
                                 .map(NodeId::toString)
                                 .toList())
+                        .addAllImpaired(impaired.stream().map(NodeId::toString).toList())
                         .build());
         mapLog.groups().onApplied(replica -> {
             if (replica.group().equals(GroupId.MAP)) {
@@ -87,6 +90,7 @@ final class Steward implements AutoCloseable {
                 rollCall = new RollCall(term.get(), lostAfter, gossip, mapLog);
             }
             attendance = rollCall.call();
+            impaired = rollCall.impaired();
         }
     }
 

@@ -121,6 +121,7 @@ final class AnsweringConnection extends Connection {
         services.backlog().ifPresent(length -> head.setBacklogMicros(length.toNanos() / 1000));
         return head.setWaitedNanos(waitedNanos)
                 .setSwamped(services.lag().isSwamped())
+                .setStarved(services.lag().isStarved())
                 .setLagNanos(services.lag().ownNanos());
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.transport;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * had, so a peer counts by as much as this node uses it.
  *
  * <p>A mean over peers shows a cluster that is full, and hides a few full nodes among hundreds. So a node that lags far
- * more than its peers is <em>swamped</em>: it says so on every reply, and work that has a choice goes elsewhere.
+ * more than its peers is <em>swamped</em>: it says so on every reply, and work that has a choice goes elsewhere. One
+ * that is swamped because it is given almost no CPU is also <em>starved</em>: see {@link StarvationDetector}.
  */
 public final class Lag {
     private static final long READING_NANOS = Duration.ofMillis(10).toNanos();
@@ -40,6 +42,7 @@ public final class Lag {
     private static final Logger log = LoggerFactory.getLogger(Lag.class);
 
     private final LongSupplier nanoTime;
+    private final StarvationDetector starvation;
     private final RecentWaits here = new RecentWaits();
     private final RecentWaits atPeers = new RecentWaits();
     private final RecentWaits ofPeers = new RecentWaits();
@@ -48,16 +51,23 @@ public final class Lag {
     private volatile Reading last;
 
     private record Reading(
-            long at, Duration lag, long ownNanos, boolean isSwamped, long convalescentUntil, long keepsUpSince) {
+            long at,
+            Duration lag,
+            long ownNanos,
+            boolean isSwamped,
+            boolean isStarved,
+            long convalescentUntil,
+            long keepsUpSince) {
         boolean isConvalescent() {
             return convalescentUntil - at > 0;
         }
     }
 
-    Lag(LongSupplier nanoTime) {
+    Lag(LongSupplier nanoTime, LongSupplier cpuNanos, Consumer<Duration> spin) {
         this.nanoTime = nanoTime;
         long now = nanoTime.getAsLong();
-        last = new Reading(now, Duration.ZERO, 0, false, now, now);
+        starvation = new StarvationDetector(cpuNanos, spin, now);
+        last = new Reading(now, Duration.ZERO, 0, false, false, now, now);
     }
 
     void waitedHere(long nanos) {
@@ -94,6 +104,11 @@ public final class Lag {
         return read().isSwamped();
     }
 
+    /** Whether this node gets so little CPU that it must do nothing but consensus. It is then swamped too. */
+    public boolean isStarved() {
+        return read().isStarved();
+    }
+
     /** Whether this node has lately been swamped for more than a moment. */
     public boolean hasBeenSwamped() {
         return read().isConvalescent();
@@ -118,13 +133,17 @@ public final class Lag {
         long own = Math.max(waitHere, latenessNanos);
         boolean standsOut = own > SWAMPED_OVER_PEERS * ofPeers.meanAfter(elapsed);
         boolean isSwamped = standsOut && own > SWAMPED_NANOS;
+        boolean isLasting = isLasting(isSwamped, elapsed);
+        boolean isBehindPeers = standsOut && own > COMFORTABLE_NANOS;
+        boolean isStarved = starvation.update(now, isLasting, isBehindPeers);
         last = new Reading(
                 now,
                 Duration.ofNanos(isSwamped ? 2 * own : waitAnywhere),
                 own,
-                isSwamped,
-                isLasting(isSwamped, elapsed) ? now + CONVALESCENCE_NANOS : last.convalescentUntil(),
-                standsOut && own > COMFORTABLE_NANOS ? now : last.keepsUpSince());
+                isSwamped || isStarved,
+                isStarved,
+                isLasting || isStarved ? now + CONVALESCENCE_NANOS : last.convalescentUntil(),
+                isStarved || isBehindPeers ? now : last.keepsUpSince());
         return last;
     }
 

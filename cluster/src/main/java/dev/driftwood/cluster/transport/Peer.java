@@ -27,6 +27,9 @@ final class Peer {
     /** A swamped peer is avoided, so it may have no chance to say that it is well again. */
     private static final Duration SWAMPED_MEMORY = Duration.ofSeconds(2);
 
+    /** A starved peer is called still less, and is slow to answer. */
+    private static final Duration STARVED_MEMORY = Duration.ofSeconds(8);
+
     static final int IDLE_SWEEPS = 3;
 
     /** Where to dial, and who must answer there, if it matters. */
@@ -56,6 +59,7 @@ final class Peer {
     private Deadline nextProbe = Deadline.after(Duration.ZERO);
     private volatile boolean suspect;
     private volatile @Nullable Deadline swampedUntil;
+    private volatile @Nullable Deadline starvedUntil;
     private volatile @Nullable Backlog backlog;
 
     Peer(Route route, Sockets sockets) {
@@ -108,6 +112,7 @@ final class Peer {
 
     void said(Head reply, long atNanos) {
         swampedUntil = reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
+        starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
         backlog = reply.hasBacklogMicros()
                 ? new Backlog(Duration.of(reply.getBacklogMicros(), ChronoUnit.MICROS), atNanos)
                 : null;
@@ -118,8 +123,15 @@ final class Peer {
     }
 
     boolean isSwamped() {
-        Deadline until = swampedUntil;
-        return until != null && !until.hasPassed();
+        return isInFuture(swampedUntil) || isStarved();
+    }
+
+    boolean isStarved() {
+        return isInFuture(starvedUntil);
+    }
+
+    private static boolean isInFuture(@Nullable Deadline moment) {
+        return moment != null && !moment.hasPassed();
     }
 
     /** Marks the lane as in use, so that its connection is not closed under the caller. */

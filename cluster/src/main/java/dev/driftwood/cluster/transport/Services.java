@@ -2,11 +2,13 @@ package dev.driftwood.cluster.transport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import com.sun.management.OperatingSystemMXBean;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -35,7 +37,10 @@ final class Services implements AutoCloseable {
     private final Map<Lane, Budget> budgets = new EnumMap<>(Lane.class);
     private final Map<String, DistributionSummary> arrivals = new ConcurrentHashMap<>();
     private final MeterRegistry metrics;
-    private final Lag lag = new Lag(System::nanoTime);
+    private final Lag lag = new Lag(
+            System::nanoTime,
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+            StarvationDetector::spinInBackground);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
     private final Door door = new Door(threads, System::nanoTime);
@@ -94,6 +99,9 @@ final class Services implements AutoCloseable {
 
     Budget.Lease admit(Rpc<?, ?> rpc, long bytes) throws CallFailed.Refused {
         arrivals.computeIfAbsent(rpc.name(), this::newSummary).record((double) bytes);
+        if ((rpc.lane() == Lane.BULK || rpc.lane() == Lane.CONTINUATION) && lag.isStarved()) {
+            throw CallFailed.Refused.busy("it is starved of CPU, and takes no files or continuations");
+        }
         Budget budget = Objects.requireNonNull(budgets.get(rpc.lane()));
         return budget.tryTake(bytes + CALL_OVERHEAD_BYTES)
                 .orElseThrow(() ->

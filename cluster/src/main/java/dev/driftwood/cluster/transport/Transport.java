@@ -148,6 +148,13 @@ public final class Transport implements AutoCloseable {
                 : routeTo(node).map(peers::get).map(Peer::isSwamped).orElse(false);
     }
 
+    /** Whether the node is {@linkplain Lag#isStarved starved}, by its own last word. */
+    public boolean isStarved(NodeId node) {
+        return node.equals(self())
+                ? lag().isStarved()
+                : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
+    }
+
     /** Has every reply carry this node's {@link Backlog}, whenever {@code source} gives one. It must not block. */
     public void mentionBacklog(Supplier<Optional<Duration>> source) {
         services.mention(source);

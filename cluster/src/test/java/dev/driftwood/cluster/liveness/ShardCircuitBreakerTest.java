@@ -17,6 +17,7 @@ class ShardCircuitBreakerTest {
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private long now;
     private boolean holdersLookDown;
+    private boolean holdersAreStarved;
     private Duration silence = Duration.ofDays(1);
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new OneShard(), probes::add, () -> now);
 
@@ -79,6 +80,22 @@ class ShardCircuitBreakerTest {
         assertThat(breaker.probe(KEY)).isEqualTo(Status.UNKNOWN);
     }
 
+    @Test
+    void aStarvedShardTakesNoNewWorkButIsNeitherProbedNorTakenForDown() {
+        var _ = breaker.probe(KEY);
+        holdersAreStarved = true;
+        probes.remove().run();
+        breaker.tick();
+
+        assertThat(breaker.isOpen(KEY)).isTrue();
+        assertThat(breaker.mayAnswer(KEY)).isTrue();
+        assertThat(breaker.probe(KEY)).isEqualTo(Status.STARVED);
+        assertThat(probes).isEmpty();
+
+        holdersAreStarved = false;
+        assertThat(breaker.isOpen(KEY)).isFalse();
+    }
+
     private final class OneShard implements ShardCircuitBreaker.Shards {
         @Override
         public ShardId shardFor(KeyHash key) {
@@ -93,6 +110,11 @@ class ShardCircuitBreakerTest {
         @Override
         public boolean looksDown(ShardId shard) {
             return holdersLookDown;
+        }
+
+        @Override
+        public boolean isStarved(ShardId shard) {
+            return holdersAreStarved;
         }
 
         @Override

@@ -122,6 +122,23 @@ class BalancingTest {
     }
 
     @Test
+    void aNodeThatStaysStarvedLosesItsReplicasButNotItsMembershipAndLaterGetsItsShareAgain() {
+        var cluster = new SimulatedCluster(Members.founded(12, 4), 0);
+        NodeId starved = cluster.map().holders(GroupId.MAP).getFirst();
+
+        cluster.starved.add(starved);
+
+        assertThat(cluster.settle().map().groupsOn(starved)).isEmpty();
+        assertThat(cluster.map().member(starved)).get().matches(Member::takesReplicas);
+        assertWholeAndSpread(cluster.map());
+
+        cluster.starved.clear();
+
+        assertThat(cluster.settle().map().groupsOn(starved)).isNotEmpty();
+        assertEven(cluster);
+    }
+
+    @Test
     void aDrainedNodeHoldsNothingNotEvenTheMap() {
         var cluster = new SimulatedCluster(Members.founded(6, 6), 0);
         NodeId drained = cluster.map().holders(GroupId.MAP).getFirst();

@@ -150,7 +150,7 @@ class DiscoveryTest {
         var network =
                 new Transport.Settings(self.address(), self.address(), new Secret("the cluster's own secret"), 1 << 24);
         var transport = new Transport(self.id(), network, maps, new SimpleMeterRegistry());
-        var gossip = new Gossip(transport, maps, seeds);
+        var gossip = new Gossip(transport, maps, seeds, () -> false);
         var node = new Node(disk, maps, transport, gossip, new Discovery(self, settings, transport, maps, gossip));
         node.discovery.serve();
         gossip.start();

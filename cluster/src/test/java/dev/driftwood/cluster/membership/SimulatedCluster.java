@@ -46,6 +46,9 @@ final class SimulatedCluster {
     private ClusterMap map = ClusterMap.NONE;
     private boolean splits;
 
+    /** Nodes that answer, but have been starved of CPU for as long as it takes to be declared lost. */
+    final Set<NodeId> starved = new HashSet<>();
+
     /** Who received each replica of a shard that was copied. */
     final List<NodeId> copies = new ArrayList<>();
 
@@ -168,7 +171,7 @@ final class SimulatedCluster {
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
-        return ClusterStatus.of(map, Set.of(), Map.of()).nodes().stream()
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of()).nodes().stream()
                 .filter(node -> node.state().equals("up"))
                 .mapToInt(measure)
                 .summaryStatistics();
@@ -189,8 +192,15 @@ final class SimulatedCluster {
     }
 
     private boolean revise(Set<NodeId> returned) {
-        Optional<ClusterMap> next = Revision.of(map, new Attendance(silent, overdue, returned));
+        var attendance = new Attendance(silent, overdue, returned, withStarved(silent), withStarved(overdue));
+        Optional<ClusterMap> next = Revision.of(map, attendance);
         next.ifPresent(revised -> apply(MapCommand.newBuilder().setRevise(MapUpdates.between(map, revised))));
         return next.isPresent();
+    }
+
+    private Set<NodeId> withStarved(Set<NodeId> nodes) {
+        var all = new HashSet<>(nodes);
+        all.addAll(starved);
+        return all;
     }
 }

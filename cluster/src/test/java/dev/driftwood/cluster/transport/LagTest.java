@@ -12,7 +12,10 @@ class LagTest {
     private static final Duration LONG = Duration.ofMillis(200);
 
     private final AtomicLong now = new AtomicLong();
-    private final Lag lag = new Lag(now::get);
+    private final AtomicLong cpu = new AtomicLong();
+    private final Lag lag = new Lag(now::get, cpu::get, this::spin);
+    private double cores = 2;
+    private double spareCores;
 
     @Test
     void aNodeThatLagsAloneIsSwampedUntilItCatchesUp() {
@@ -77,12 +80,49 @@ class LagTest {
         assertThat(lag.isSwamped()).isTrue();
     }
 
+    @Test
+    void aNodeIsStarvedOnlyIfItLagsAloneWhileItGetsLittleCpu() {
+        pass(Duration.ofSeconds(5), LONG, SHORT);
+        assertThat(lag.isStarved()).as("busy").isFalse();
+
+        pass(Duration.ofSeconds(5), SHORT, SHORT);
+        cores = 0.1;
+        pass(Duration.ofSeconds(5), SHORT, SHORT);
+        assertThat(lag.isStarved()).as("idle").isFalse();
+
+        pass(Duration.ofSeconds(5), LONG, LONG);
+        assertThat(lag.isStarved()).as("on a crowded host").isFalse();
+
+        pass(Duration.ofSeconds(2), LONG, SHORT);
+        assertThat(lag.isStarved()).isTrue();
+    }
+
+    @Test
+    void sheddingItsWorkDoesNotMakeAStarvedNodeWellButGettingCpuDoes() {
+        cores = 0.1;
+        pass(Duration.ofSeconds(2), LONG, SHORT);
+
+        pass(Duration.ofMinutes(1), Duration.ofMillis(50), SHORT);
+        pass(Duration.ofSeconds(20), SHORT, SHORT);
+        assertThat(lag.isStarved()).isTrue();
+        assertThat(lag.isSwamped()).isTrue();
+
+        spareCores = 1;
+        pass(Duration.ofSeconds(5), SHORT, SHORT);
+        assertThat(lag.isStarved()).isFalse();
+    }
+
+    private void spin(Duration time) {
+        cpu.addAndGet((long) (spareCores * (double) time.toNanos()));
+    }
+
     private void pass(Duration time, Duration here, Duration atPeers) {
         for (long step = 0; step < time.dividedBy(STEP); step++) {
             lag.waitedHere(here.toNanos());
             lag.waitedAtPeer(atPeers.toNanos());
             lag.heardOfPeer(atPeers.toNanos(), false);
             now.addAndGet(STEP.toNanos());
+            cpu.addAndGet((long) (cores * (double) STEP.toNanos()));
             var _ = lag.recent();
         }
     }

@@ -7,6 +7,8 @@ public enum Readiness {
     WAITING_FOR_WITNESSES(
             "This node's replicas are held back until its witnesses answer. `driftwood status` names them, and says what"
                     + " to do if they are gone."),
+    STARVED(
+            "This node gets so little CPU that it does nothing but consensus. Look for a CPU quota or a greedy neighbour."),
     STARTING("This node is opening its replicas."),
     LEASE_EXPIRED(
             "This node cannot report to its witnesses in time, so it does not vote. Look for a slow disk or a lack"

@@ -16,16 +16,19 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** Accepts connections on one address, and gives each a virtual thread. */
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_EVENT_LOOPS = 4;
+    private static final int LOOPS = Math.min(4, Runtime.getRuntime().availableProcessors());
     private static final int ACCEPT_BACKLOG = 4096;
 
     /** Closing a connection races with its next request, so a busy client is first given time to be told. */
@@ -33,6 +36,12 @@ public final class HttpServer implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(20);
 
+    private static final Duration BATCH_INTERVAL = Duration.ofSeconds(1);
+
+    /** Long enough for the rest of a batch to be read. */
+    private static final Duration BATCH_LENGTH = Duration.ofMillis(100);
+
+    private final AtomicInteger restingLoops = new AtomicInteger();
     private final EventLoopGroup eventLoops;
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Optional<Tls> tls;
@@ -44,13 +53,23 @@ public final class HttpServer implements AutoCloseable {
     /** Returns once the address is bound. */
     public HttpServer(InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, Handler handler)
             throws IOException {
+        this(address, tls, limits, handler, () -> false);
+    }
+
+    /** @param isStarved whether this node has so little CPU that requests must be handled in batches */
+    public HttpServer(
+            InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, Handler handler, BooleanSupplier isStarved)
+            throws IOException {
         this.tls = tls;
         this.limits = limits;
-        this.handler = handler;
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
-                Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors()),
-                new DefaultThreadFactory("http"),
-                NioIoHandler.newFactory());
+        this.handler = exchange -> {
+            handler.handle(exchange);
+            if (isStarved.getAsBoolean()) {
+                batchNextRequests();
+            }
+        };
+        this.eventLoops =
+                new MultiThreadIoEventLoopGroup(LOOPS, new DefaultThreadFactory("http"), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -91,6 +110,23 @@ public final class HttpServer implements AutoCloseable {
                 var _ = connections.close(Connection::isIdle);
             }
         }
+    }
+
+    /**
+     * Reads no sockets for a second, so that the next requests are handled together. Most of what a refusal costs is waking
+     * threads with cold caches, and a node that is starved of CPU cannot afford that for each request.
+     */
+    private void batchNextRequests() {
+        if (restingLoops.compareAndSet(0, LOOPS)) {
+            for (EventExecutor loop : eventLoops) {
+                var _ = loop.schedule(this::rest, BATCH_LENGTH.toNanos(), TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    private void rest() {
+        Deadline.after(BATCH_INTERVAL).pause(BATCH_INTERVAL);
+        restingLoops.decrementAndGet();
     }
 
     private void accept(SocketChannel channel) {

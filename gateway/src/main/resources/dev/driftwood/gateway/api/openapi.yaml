@@ -489,7 +489,7 @@ components:
             required: [ready]
             properties:
               ready: {type: boolean}
-              reason: {enum: [joining, waiting_for_witnesses, starting, lease_expired], description: Only if it is not ready}
+              reason: {enum: [joining, waiting_for_witnesses, starved, starting, lease_expired], description: Only if it is not ready}
               message: {type: string}
 
   schemas:
@@ -640,7 +640,7 @@ components:
               role: {enum: [storage, compute]}
               rack: {type: string}
               address: {type: string}
-              state: {enum: [up, waiting, suspect, lost, draining, drained]}
+              state: {enum: [up, waiting, starved, suspect, lost, draining, drained]}
               replicas: {type: integer}
               leaders: {type: integer}
               waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -55,6 +56,11 @@ public final class Recovery {
     private static final int LAGS_TO_CLOSE = 80;
 
     private static final Duration LEAST_TIME_LIMIT = Duration.ofSeconds(18);
+
+    /** A starved shard can afford no second attempt, and may take most of the promised time to commit a failure. */
+    private static final Duration STARVED_TIME_LIMIT = Duration.ofSeconds(8);
+
+    private static final Set<Status> COMMITTING = Set.of(Status.ANSWERING, Status.STARVED);
 
     static final int MAX_ATTEMPTS = 5;
 
@@ -198,10 +204,13 @@ public final class Recovery {
         // Its last write must be settled before it can be replayed or failed, so both would only wait for that shard.
         Status lastWrite = watch.hasJustIntended() ? Status.ANSWERING : statusOf(invocation.lastWrite());
         Status obstacle = statusOf(invocation.blockedAt());
+        boolean needsStarvedShard = obstacle == Status.STARVED || node.breaker().isStarved(home);
         if (lastWrite == Status.DOWN) {
             handle(watch, invocation, () -> suspend(invocation, invocation.lastWrite()));
         } else if (obstacle == Status.DOWN && invocation.isBlockedBetweenWrites() && Ledger.maySuspendMore(counters)) {
             handle(watch, invocation, () -> suspend(invocation, invocation.blockedAt()));
+        } else if (lastWrite == Status.STARVED || (lastWrite == Status.ANSWERING && needsStarvedShard)) {
+            retryOrGiveUp(invocation, watch, false, STARVED_TIME_LIMIT);
         } else if (lastWrite == Status.ANSWERING) {
             retryOrGiveUp(invocation, watch, obstacle == Status.ANSWERING, limit);
         }
@@ -274,7 +283,7 @@ public final class Recovery {
             return;
         }
         List<Long> sequences = suspended.entrySet().stream()
-                .filter(waiting -> node.breaker().probe(waiting.getValue()) == Status.ANSWERING)
+                .filter(waiting -> COMMITTING.contains(node.breaker().probe(waiting.getValue())))
                 .map(Map.Entry::getKey)
                 .limit(MAX_IN_ONE_COMMAND)
                 .toList();

@@ -35,6 +35,11 @@ public record MappedShards(MapCache maps, Liveness liveness, Homes homes) implem
     }
 
     @Override
+    public boolean isStarved(ShardId shard) {
+        return liveness.needsStarvedVoter(maps.current().holders(shard));
+    }
+
+    @Override
     public boolean answers(KeyHash key, Duration patience) {
         return homes.answers(key, patience);
     }

@@ -75,6 +75,8 @@ public final class Reports {
         Map<NodeId, Numbers.Builder> reports = new HashMap<>();
         drain(due, reports, Numbers.Builder::addNumbers);
         drain(evicted, reports, Numbers.Builder::addEvicted);
+        // A home that needs a starved replica starts no attempts, and any other has a leader that is well.
+        reports.keySet().removeIf(transport::isStarved);
         reports.forEach((holder, report) -> Thread.startVirtualThread(() -> send(holder, report.build())));
     }
 

@@ -218,6 +218,12 @@ final class SimulatedMachine {
             start();
         }
 
+        /** Slow machines ask to be replaced as starved ones do, which must cost neither safety nor availability. */
+        @Override
+        public boolean isStarved() {
+            return longestSync.compareTo(USUAL_SYNC) > 0 && id().disk() % 2 == 0;
+        }
+
         @Override
         public long nanoTime() {
             return time.now();

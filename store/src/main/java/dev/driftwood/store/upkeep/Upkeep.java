@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,13 @@ public final class Upkeep implements Losses, AutoCloseable {
     private boolean wasCramped;
 
     /** What every chore works with. */
-    public record Node(NodeId self, StoreSettings settings, Shards shards, Shelf shelf, Custody custody) {}
+    public record Node(
+            NodeId self,
+            StoreSettings settings,
+            Shards shards,
+            Shelf shelf,
+            Custody custody,
+            BooleanSupplier isStarved) {}
 
     private record Crew(Restock restock, Chore restocking, Chore clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {
@@ -73,8 +80,12 @@ public final class Upkeep implements Losses, AutoCloseable {
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
-                new Chore("store-scrub", scrubLookInterval(node.settings()), new Scrubber(node, this, meters)),
-                new Chore("store-sweep", Clockwork.periodFor(node.settings()), new Sweeper(node, meters)));
+                new Chore(
+                        "store-scrub",
+                        scrubLookInterval(node.settings()),
+                        unlessStarved(new Scrubber(node, this, meters))),
+                new Chore(
+                        "store-sweep", Clockwork.periodFor(node.settings()), unlessStarved(new Sweeper(node, meters))));
     }
 
     public void start() {
@@ -129,12 +140,21 @@ public final class Upkeep implements Losses, AutoCloseable {
         Duration clockInterval = ticksOften ? LOOK_INTERVAL : RESTING_INTERVAL;
         Crew crew = new Crew(
                 restock,
-                new Chore("restock-" + shard, RESTING_INTERVAL, restock),
+                new Chore("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
                 new Chore("clock-" + shard, clockInterval, new Clockwork(node, shard)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();
         return crew;
+    }
+
+    /** Files can wait until this node has the CPU for them, or until its replicas are moved away. */
+    private Chore.Round unlessStarved(Chore.Round round) {
+        return () -> {
+            if (!node.isStarved().getAsBoolean()) {
+                round.run();
+            }
+        };
     }
 
     private int wantedFiles() {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * follower that was too slow becomes the spare. The other follower hears of commits no more often than that, so it too
  * applies many entries at once, while the code and the rows that they need are in its caches.
  *
+ * <p>A follower that is starved of CPU is sent one message every {@link #STARVED_INTERVAL}, for as long as the group has a
+ * majority without it. That leaves its CPU to the groups that have none.
+ *
  * <p>Why this is safe: it only delays messages. What they say, and what counts as committed, is still up to Ratis.
  */
 final class Cadence extends AwaitForSignal {
@@ -26,9 +29,14 @@ final class Cadence extends AwaitForSignal {
 
     private static final Duration PATIENCE_WITH_THE_OTHERS = Duration.ofMillis(25);
 
+    static final Duration STARVED_INTERVAL = Duration.ofSeconds(4);
+
     /** One follower's side of being the one that its group can do without. */
     interface Spare {
         boolean mayLag();
+
+        /** Whether it is starved, and the other voters are a majority. */
+        boolean mayRest();
 
         void passOn();
     }
@@ -132,12 +140,16 @@ final class Cadence extends AwaitForSignal {
 
     /** It says how it will sleep before it looks at the log, so that no signal falls between the two. */
     private long nanosToSleep() {
+        long quietMillis = appender.getFollower().getLastRpcSendTime().elapsedTimeMs();
+        if (quietMillis < STARVED_INTERVAL.toMillis() && spare.mayRest()) {
+            sleep = Sleep.BRIEFLY;
+            return LONGEST_LAG.toNanos();
+        }
         sleep = Sleep.UNTIL_AN_ENTRY;
         long untilHeartbeat = TimeUnit.MILLISECONDS.toNanos(appender.getHeartbeatWaitTimeMs());
         if (untilHeartbeat <= 0 || !appender.hasAppendEntries()) {
             return untilHeartbeat;
         }
-        long quietMillis = appender.getFollower().getLastRpcSendTime().elapsedTimeMs();
         long untilBatch = LONGEST_LAG.minusMillis(quietMillis).toNanos();
         if (untilBatch <= 0 || appender.getFollower().getMatchIndex() < owed.get() || !spare.mayLag()) {
             return 0;

@@ -184,6 +184,14 @@ final class Followers {
         }
 
         @Override
+        public boolean mayRest() {
+            return host.liveness().isStarved(node)
+                    && division.getRaftConf().getLogEntryIndex()
+                            <= state.context().index()
+                    && host.liveness().hasWellMajority(state.context().roster().voters());
+        }
+
+        @Override
         public void passOn() {
             followers.entrySet().stream()
                     .filter(other ->

@@ -156,6 +156,10 @@ final class Inbound {
             AppendEntriesReplyProto appended =
                     hasEntries ? unlessRatisCloses(server.appendEntriesAsync(request)) : server.appendEntries(request);
             segments.syncCut();
+            if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
+                // Its leader may now leave it alone for a while, and an election would cost more than it has.
+                Hush.restartElectionTimer(division, Cadence.STARVED_INTERVAL.multipliedBy(2));
+            }
             if (hasEntries && appended.getResult() == AppendResult.SUCCESS) {
                 standing.acknowledge(request.getLeaderTerm(), appended.getMatchIndex());
             }

@@ -124,7 +124,8 @@ final class ReadBarrier {
         others.remove(host.self());
         // Calls to a paused voter would pile up, one for every read.
         var trusted = new HashSet<>(others);
-        trusted.removeIf(host.liveness()::isSuspect);
+        trusted.removeIf(
+                voter -> host.liveness().isSuspect(voter) || host.liveness().isStarved(voter));
         trusted.add(host.self());
         if (electorates.stream().allMatch(voters -> isMajorityOf(voters, trusted))) {
             others.retainAll(trusted);
@@ -138,7 +139,8 @@ final class ReadBarrier {
     }
 
     private Map<NodeId, Long> askSeconder(Deadline deadline) {
-        Optional<NodeId> voter = seconder;
+        Optional<NodeId> voter = seconder.filter(last -> !host.liveness().isStarved(last)
+                || !raft.electorates().stream().allMatch(host.liveness()::hasWellMajority));
         try {
             return voter.isPresent() ? Map.of(voter.get(), termOf(voter.get(), deadline)) : Map.of();
         } catch (CallFailed _) {

@@ -60,7 +60,9 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
     private Optional<NodeId> successor(Roster roster) {
         // The preferred leader must think so too, or two nodes with different maps would pass the lead to and fro.
         NodeId preferred = plan.preferredLeader();
-        if (isEligible(preferred, roster) && says(preferred, request().setOffersLead(true), Status::getTakesLead)) {
+        if (!host.liveness().isStarved(preferred)
+                && isEligible(preferred, roster)
+                && says(preferred, request().setOffersLead(true), Status::getTakesLead)) {
             return Optional.of(preferred);
         }
         boolean leaving =
@@ -70,7 +72,11 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
         }
         boolean isOnlySwamped = !leaving && !replica.isDamaged() && !host.cannotLead();
         Optional<NodeId> fit = firstThatSays(
-                plan.wanted(), roster, status -> status.getFitToLead() && (status.getKeepsUp() || !isOnlySwamped));
+                plan.wanted().stream()
+                        .filter(node -> !host.liveness().isStarved(node))
+                        .toList(),
+                roster,
+                status -> status.getFitToLead() && (status.getKeepsUp() || !isOnlySwamped));
         if (fit.isPresent()) {
             return fit;
         }

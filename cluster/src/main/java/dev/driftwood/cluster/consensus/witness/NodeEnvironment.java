@@ -110,6 +110,11 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     }
 
     @Override
+    public boolean isStarved() {
+        return transport.lag().isStarved();
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }

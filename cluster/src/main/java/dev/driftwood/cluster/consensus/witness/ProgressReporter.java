@@ -228,7 +228,7 @@ final class ProgressReporter {
         extendLease();
         // With no lease, a change would only add to the witnesses that must answer.
         if (isVouchedFor() || configuration.current().isEmpty()) {
-            configuration.switched(this::isAnswering).ifPresent(joint -> {
+            configuration.switched(this::isAnswering, this::isWell).ifPresent(joint -> {
                 configuration = joint;
                 isSwitching = true;
                 scheduleRound();
@@ -256,7 +256,7 @@ final class ProgressReporter {
                 .isWriteQuorum(witness -> link(witness).direct.isWorking(now), goneForGood.get());
         Optional<Address> relay =
                 needsRelay ? peers.lastHeardFrom().flatMap(node.map()::member).map(Member::address) : Optional.empty();
-        Set<NodeId> standbys = round.configuration().standbys(node.self(), TOLD_OF_EVERY_ROUND, this::isAnswering);
+        Set<NodeId> standbys = round.configuration().standbys(node.self(), TOLD_OF_EVERY_ROUND, this::isWell);
         round.configuration().audience(node.map()).forEach((witness, address) -> {
             WitnessLink link = link(witness);
             boolean isStandby = standbys.contains(witness);
@@ -292,15 +292,18 @@ final class ProgressReporter {
                         witness,
                         route,
                         counter,
-                        reply.map(Witnessed::getWitness).equals(Optional.of(witness.toString())));
+                        reply.filter(answer -> answer.getWitness().equals(witness.toString())));
             }
         });
     }
 
-    private synchronized void finish(NodeId witness, WitnessLink.Route route, long counter, boolean wasConfirmed) {
+    private synchronized void finish(
+            NodeId witness, WitnessLink.Route route, long counter, Optional<Witnessed> answer) {
+        boolean wasConfirmed = answer.isPresent();
         route.finish(wasConfirmed);
         if (wasConfirmed) {
             link(witness).confirmed = Math.max(link(witness).confirmed, counter);
+            link(witness).isStarved = answer.get().getStarved();
         }
         advance();
         if (latest != null && (!wasConfirmed || counter < latest.round().counter())) {
@@ -310,6 +313,10 @@ final class ProgressReporter {
 
     private boolean isAnswering(NodeId witness) {
         return link(witness).isAnswering(node.nanoTime());
+    }
+
+    private boolean isWell(NodeId witness) {
+        return isAnswering(witness) && !link(witness).isStarved;
     }
 
     private boolean isReachable(NodeId witness) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Lets an operator, through any node, see which nodes wait for their witnesses and end that wait. Each node is asked
+ * Lets an operator, through any node, see which nodes wait for their witnesses and end that wait. A node is asked
  * directly, because the map's group is often among those that wait.
  */
 public record WitnessAdmin(Transport transport) {

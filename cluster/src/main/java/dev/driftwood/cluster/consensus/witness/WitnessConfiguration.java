@@ -89,14 +89,19 @@ record WitnessConfiguration(
                 current, outgoing, new Proposal(selector.best(), basis, !selector.keepsInvariant()));
     }
 
-    /** Makes the proposed witnesses current, if no change is under way and their answers show that they are better. */
-    Optional<WitnessConfiguration> switched(Predicate<NodeId> isAnswering) {
+    /**
+     * Makes the proposed witnesses current, if no change is under way and their answers show that they are better.
+     *
+     * @param isWell answering, and not starved of CPU
+     */
+    Optional<WitnessConfiguration> switched(Predicate<NodeId> isAnswering, Predicate<NodeId> isWell) {
         if (proposal == null || !outgoing.isEmpty() || proposed().addresses().equals(current.addresses())) {
             return Optional.empty();
         }
         WitnessQuorum next = proposal.witnesses();
-        int answering = next.count(isAnswering);
-        boolean isBetter = proposal.isUrgent() || answering == next.size() || answering > current.count(isAnswering);
+        int well = next.count(isWell);
+        boolean isBetter =
+                proposal.isUrgent() || well > current.count(isWell) || next.count(isAnswering) == next.size();
         return isBetter && next.isWriteQuorum(isAnswering, Set.of())
                 ? Optional.of(new WitnessConfiguration(next, current, null))
                 : Optional.empty();

@@ -25,6 +25,9 @@ final class WitnessLink {
     /** Whether the last testimony that it was sent said that it may be left out of the next rounds. */
     boolean isStandby;
 
+    /** Whether its last answer said that it is starved of CPU. It still counts, but is avoided like a silent one. */
+    boolean isStarved;
+
     /** One way to reach the witness. */
     static final class Route {
         private long sentCounter;
@@ -62,10 +65,10 @@ final class WitnessLink {
     }
 
     boolean isSilent(long now) {
-        return direct.isFailing && now - direct.failingSince >= SILENT_AFTER.toNanos();
+        return isStarved || (direct.isFailing && now - direct.failingSince >= SILENT_AFTER.toNanos());
     }
 
     boolean isWorthRemembering(long now) {
-        return direct.isFailing && now - direct.sentAt < FORGOTTEN_AFTER.toNanos();
+        return (isStarved || direct.isFailing) && now - direct.sentAt < FORGOTTEN_AFTER.toNanos();
     }
 }

@@ -56,6 +56,7 @@ public final class WitnessService {
             downtime.testified(subject.id, testimony.getCounter(), request.getAnswered(), request.getStandby());
             reply.accept(Optional.of(Witnessed.newBuilder()
                     .setCounter(counter)
+                    .setStarved(node.isStarved())
                     .setWitness(node.self().toString())
                     .build()));
         });

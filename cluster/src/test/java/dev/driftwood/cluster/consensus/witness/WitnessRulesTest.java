@@ -8,6 +8,7 @@ import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Members;
 import dev.driftwood.cluster.map.Role;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +93,32 @@ class WitnessRulesTest {
     }
 
     @Test
+    void witnessesThatAreChosenDuringAMoveStillKeepTheInvariantWhenItIsDone() {
+        ClusterMap before = Members.founded(6, 3);
+        List<Group> moving = before.groups().stream()
+                .filter(group -> group.voters().contains(id(1)))
+                .map(group -> group.withWanted(
+                        group.voters().stream()
+                                .map(voter -> voter.equals(id(1)) ? id(4) : voter)
+                                .toList(),
+                        id(4)))
+                .toList();
+        ClusterMap during = before.next(List.of(), moving);
+        ClusterMap after = during.next(
+                List.of(),
+                moving.stream()
+                        .map(group -> group.withVoters(group.wanted(), 1))
+                        .toList());
+
+        for (NodeId self : ids(0, 6)) {
+            WitnessQuorum chosen = new WitnessSelector(self, during, NEW_DISK.current(), Set.of()).best();
+
+            assertThat(List.of(before, after))
+                    .allMatch(map -> new WitnessSelector(self, map, chosen, Set.of()).keepsInvariant());
+        }
+    }
+
+    @Test
     void theWorkOfWitnessingIsSpreadOverTheCluster() {
         ClusterMap map = Members.founded(120, 6);
         var duties = new ArrayList<NodeId>();
@@ -110,11 +138,10 @@ class WitnessRulesTest {
         NodeId silent = before.current().addresses().firstKey();
         WitnessConfiguration proposing = before.reconsidered(SELF, map, Set.of(), Set.of(silent));
 
-        assertThat(proposing.switched(node ->
-                        !node.equals(silent) && before.current().members().contains(node)))
-                .isEmpty();
-        WitnessConfiguration joint =
-                proposing.switched(node -> !node.equals(silent)).orElseThrow();
+        Predicate<NodeId> alive = node -> !node.equals(silent);
+        Predicate<NodeId> oldAndAlive = alive.and(before.current().members()::contains);
+        assertThat(proposing.switched(oldAndAlive, oldAndAlive)).isEmpty();
+        WitnessConfiguration joint = proposing.switched(alive, alive).orElseThrow();
         assertThat(joint.current().members()).hasSize(WitnessQuorum.FULL_SIZE).doesNotContain(silent);
         assertThat(joint.outgoing()).isEqualTo(before.current());
     }
@@ -125,7 +152,7 @@ class WitnessRulesTest {
         WitnessConfiguration before = settledOn(map);
         WitnessConfiguration joint = before.reconsidered(
                         SELF, map, Set.of(), before.current().members())
-                .switched(_ -> true)
+                .switched(_ -> true, _ -> true)
                 .orElseThrow();
         Set<NodeId> newcomers = joint.current().members();
 
@@ -143,7 +170,7 @@ class WitnessRulesTest {
 
         assertThat(settledOn(map)
                         .reconsidered(SELF, map, Set.of(), Set.of(id(2)))
-                        .switched(id(1)::equals))
+                        .switched(id(1)::equals, id(1)::equals))
                 .isEmpty();
     }
 
@@ -157,7 +184,7 @@ class WitnessRulesTest {
                 .toList();
 
         WitnessConfiguration after = before.reconsidered(SELF, map.next(drained, List.of()), Set.of(), Set.of())
-                .switched(_ -> true)
+                .switched(_ -> true, _ -> true)
                 .orElseThrow();
 
         assertThat(after.current().members())
@@ -193,7 +220,7 @@ class WitnessRulesTest {
 
     private static WitnessConfiguration settledOn(ClusterMap map) {
         return NEW_DISK.reconsidered(SELF, map, Set.of(), Set.of())
-                .switched(_ -> true)
+                .switched(_ -> true, _ -> true)
                 .orElseThrow();
     }
 
