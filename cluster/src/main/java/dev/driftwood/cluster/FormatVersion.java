@@ -23,6 +23,7 @@ public enum FormatVersion {
     V10("530a9d718a9e", "Final writes, routed ids and forks"),
     V11("620fbbeb9fd3", "The same bytes: the code that notes a member's cluster has moved"),
     V12("020e65393a55", "A module's record says what it was prepared from"),
+    V13("cb19744b1d9b", "Starved nodes say so, and the roll call asks who waits for witnesses"),
     ;
 
     private final String fingerprint;
