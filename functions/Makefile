@@ -2,6 +2,7 @@
 #
 #   make all      BUILD/functions/NAME.wasm, on codecs compiled from Debian's source packages
 #   make sdk      BUILD/sdk/libdriftwood_picture.a, which sdk/cc links into users' functions. It is part of all
+#   make tested   BUILD/examples/sql.wasm, on Debian's SQLite, which only the tests need
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
 #
 # WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
@@ -27,6 +28,7 @@ NEEDS_tiff := z jpeg
 EXTRAS_aom := codecs/no_setjmp/setjmp.h
 EXTRAS_avif := codecs/no_clock.h
 EXTRAS_lcms2 := codecs/no_clock.h
+EXTRAS_sqlite3 := codecs/sqlite3_on_wasi.h
 EXTRAS_tiff := codecs/no_setjmp/setjmp.h
 EXTRAS_dav1d := codecs/single_thread/pthread.h $(wildcard codecs/vector/av1_* codecs/vector/loops.h)
 EXTRAS_ffmpeg := $(wildcard codecs/vector/*)
@@ -40,15 +42,16 @@ INCLUDES_clip := ffmpeg
 INCLUDES_picture := $(READING_PICTURES) avif
 INCLUDES_sound := ffmpeg opusenc opus mp3lame
 
-.PHONY: all sdk native
+.PHONY: all sdk native tested
 all: sdk $(FUNCTIONS:%=$(BUILD)/functions/%.wasm) $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm
 sdk: $(BUILD)/sdk/libdriftwood_picture.a
 native: $(FUNCTIONS:%=$(BUILD)/native/%)
+tested: $(BUILD)/examples/sql.wasm
 
 # Codecs are slow to build and rarely change, so checkouts share them, each under a hash of its recipe.
 
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/driftwood/codecs
-CODECS := ffmpeg $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
+CODECS := ffmpeg sqlite3 $(filter-out ffmpeg,$(sort $(foreach function,$(FUNCTIONS),$(CODECS_$(function)))))
 COMMON_RECIPE := codecs/build codecs/toolchain.mk codecs/plain.mk /etc/os-release
 PATENTED := h264 hevc aac
 $(if $(filter-out $(PATENTED),$(WITHOUT)),$(error WITHOUT may only name these: $(PATENTED)))
@@ -111,6 +114,10 @@ $(BUILD)/sdk/libdriftwood_picture.a: $(filter $(WASM)/media/io/% $(WASM)/media/p
 $(BUILD)/chaos/probe.wasm $(BUILD)/chaos/soak.wasm $(BUILD)/examples/resize_ppm.wasm: $(BUILD)/%.wasm: %.c $(RULES)
 	mkdir -p $(@D)
 	sdk/cc $(CFLAGS) $< -o $@
+
+$(BUILD)/examples/sql.wasm: examples/sql.c $(RULES) | $(PREFIX_sqlite3)
+	mkdir -p $(@D)
+	sdk/cc $(CFLAGS) -isystem $|/include $< -L$|/lib -lsqlite3 -o $@
 
 $(NATIVE)/%.o: %.c $(RULES)
 	mkdir -p $(@D)

@@ -17,6 +17,10 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [09](09-what-does-not-travel.md) | How does a continuation stay small? | Unchanged pages, freed blocks and the bytes of objects stay behind |
 | [40](40-a-window-beats-a-mapping.md) | Should an object be mapped into the function? | No. Copying through a small window is as fast, and safe |
 | [10](10-tightening-endives-bytecode.md) | How fast can WebAssembly run on the JVM? | About twice the native time, once its bytecode is rewritten |
+| [66](66-long-functions-are-split.md) | What runs a function that is too long for a JVM method? | It is split. Nothing is interpreted |
+| [67](67-what-a-function-costs-outside-its-runs.md) | What bounds idle sandboxes, host calls and compilers? | One cache, more polls, and a lease that follows each process |
+| [68](68-what-binaryen-is-trusted-with.md) | Does preparing a module change what it does? | It did twice. Now it is compared with V8 |
+| [69](69-files-that-behave.md) | How do locks, renaming and `/tmp` work on an object store? | Markers, conditional saves, and saving just before the next effect |
 | [11](11-codecs-are-compiled-for-the-jit.md) | Why were first calls so slow there? | Huge methods, and not Asyncify as we had guessed |
 | [28](28-the-native-engine-is-the-default.md) | The JVM engine, or native code? | Native, because it needs no warming up |
 | [41](41-first-calls-and-many-functions.md) | How does code reach a node before its first call? | Nodes load the newest builds unasked |

@@ -6,7 +6,12 @@ import java.util.List;
 
 /** The result of an {@link Effect}. Each effect says which answers fit it. */
 public sealed interface Answer {
-    record Found(long version, long size) implements Answer {}
+    /** @param modifiedMillis when the version was written, since 1970 */
+    record Found(long version, long size, long modifiedMillis) implements Answer {
+        public Found(long version, long size) {
+            this(version, size, 0);
+        }
+    }
 
     record Missing() implements Answer {}
 
@@ -22,6 +27,17 @@ public sealed interface Answer {
 
         public Bytes(MemorySegment borrowed) {
             this(borrowed.byteSize(), (offset, into) -> into.copyFrom(borrowed.asSlice(offset, into.byteSize())));
+        }
+
+        public Bytes followedBy(MemorySegment borrowed) {
+            return new Bytes(length + borrowed.byteSize(), (offset, into) -> {
+                long fromFirst = Math.clamp(length - offset, 0, into.byteSize());
+                if (fromFirst > 0) {
+                    source.copy(offset, into.asSlice(0, fromFirst));
+                }
+                MemorySegment rest = into.asSlice(fromFirst);
+                rest.copyFrom(borrowed.asSlice(Math.max(0, offset - length), rest.byteSize()));
+            });
         }
 
         /** Fills the pieces in turn, as far as the bytes go. Returns how far that is. */
@@ -62,6 +78,9 @@ public sealed interface Answer {
         }
     }
 
-    /** The effect can never be performed, as with a bad name or a missing bucket. It ends the function. */
+    /**
+     * The effect can never be performed, as with a bad name or a missing bucket. It ends the function, unless it answers a
+     * look-up that the host call can do without.
+     */
     record Rejected(String why) implements Answer {}
 }

@@ -41,8 +41,16 @@ public sealed interface Effect {
     /**
      * Lists the objects whose keys start with {@code prefix} and sort after {@code after}, in order. Both include the
      * bucket, and {@code after} may be empty. Answer: a listing, shorter than {@code limit} only if no more follow.
+     *
+     * @param asFolder whether the prefix is a folder: empty for the root, and otherwise ending with a slash. The listing
+     *     then shows what the function may see there, and is never rejected. A bucket, or a folder that the function's
+     *     grants name, appears as an entry of version zero whose key ends with a slash, also in its own listing
      */
-    record List(String prefix, String after, int limit) implements Effect {
+    record List(String prefix, String after, int limit, boolean asFolder) implements Effect {
+        public List(String prefix, String after, int limit) {
+            this(prefix, after, limit, false);
+        }
+
         @Override
         public String key() {
             return prefix;

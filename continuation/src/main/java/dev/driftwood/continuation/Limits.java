@@ -16,6 +16,9 @@ public record Limits(long memoryBytes, Duration cpu, int outputBytes, int writte
     public static final int MAX_OUTPUT_BYTES = 16 << 20;
     public static final int MAX_WRITTEN_BYTES = 256 << 20;
 
+    /** Of files in {@code /tmp}. They also count against the limit on memory. */
+    public static final int MAX_SCRATCH_BYTES = 64 << 20;
+
     public static final Limits DEFAULT = new Limits(MAX_MEMORY_BYTES, MAX_CPU, 256 << 10, 64 << 20, 10_000);
 
     public Limits {

@@ -24,6 +24,9 @@ public sealed interface Outcome {
         /** One of its effects was answered with {@link Answer.Rejected}. */
         public static final String REJECTED = "rejected";
 
+        /** Someone else changed an object between its reading and its saving, or created it first. A new call may succeed. */
+        public static final String CONFLICT = "conflict";
+
         public static final String BAD_ARGUMENTS = "bad_arguments";
         public static final String CPU_LIMIT = "cpu_limit";
         public static final String MEMORY_LIMIT = "memory_limit";

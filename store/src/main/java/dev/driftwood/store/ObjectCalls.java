@@ -1,6 +1,7 @@
 package dev.driftwood.store;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -10,6 +11,7 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.read.ObjectReader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /** The part of the {@link ObjectStore} whose every call can be repeated freely, from any node. */
@@ -22,6 +24,8 @@ public interface ObjectCalls {
 
     /** Shows every write that was saved before the call began. An absent bucket lists as empty. */
     Listing list(Listing.Request request, Deadline deadline);
+
+    List<Bucket> buckets(Deadline deadline);
 
     /**
      * Applies the mutation unless {@code id} already has a result, and returns that result either way. So this may be

@@ -2,7 +2,6 @@ package dev.driftwood.store;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -65,8 +63,6 @@ public interface ObjectStore extends ObjectCalls {
     boolean bucketExists(String bucket, Deadline deadline);
 
     BucketRemoval deleteBucket(String bucket, Deadline deadline);
-
-    List<Bucket> buckets(Deadline deadline);
 
     enum BucketRemoval {
         REMOVED,

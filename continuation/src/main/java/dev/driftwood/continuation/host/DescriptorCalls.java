@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
@@ -14,23 +15,18 @@ import java.util.List;
  * <pre>
  * iovec:     0 address (4)   4 length (4)
  * fdstat:    0 type (1)      2 flags (2)    8 rights (8)   16 inherited rights (8)
- * filestat:  8 inode (8)    16 type (1)    24 links (8)    32 size (8)     64 bytes in all
  * </pre>
  */
 final class DescriptorCalls {
-    static final int TYPE_UNKNOWN = 0;
-    static final int TYPE_DIRECTORY = 3;
-    static final int TYPE_FILE = 4;
-    static final int FLAG_APPEND = 1;
     static final long RIGHT_READ = 1 << 1;
     static final long RIGHT_WRITE = 1 << 6;
-    static final int FILESTAT_BYTES = 64;
 
     private static final long ALL_RIGHTS = (1 << 30) - 1;
     private static final long RIGHT_READ_DIRECTORY = 1 << 14;
     private static final int FDSTAT_BYTES = 24;
     private static final int IOVEC_BYTES = 8;
     private static final int MAX_IOVECS = 1024;
+    private static final int LAST_ADVICE = 5;
 
     private DescriptorCalls() {}
 
@@ -39,12 +35,12 @@ final class DescriptorCalls {
         Struct count = environment.memory.struct(call.u32(3), Integer.BYTES);
         if (environment.descriptors.get(call.i32(0)) instanceof Stream stream) {
             Errno.require(stream == Stream.STDIN, Errno.BAD_DESCRIPTOR);
-            count.put32(0, 0);
+            count.put32(0, environment.process.readInput(pieces));
         } else {
             OpenFile file = environment.descriptors.file(call.i32(0));
-            long length =
-                    file.read(environment, file.position(), totalBytes(pieces)).copyTo(pieces);
-            file.seek(file.position() + length);
+            long position = file.position(environment);
+            long length = file.readAt(environment, position, pieces, totalBytes(pieces));
+            file.seek(position + length);
             count.put32(0, length);
         }
         return Errno.SUCCESS;
@@ -54,10 +50,7 @@ final class DescriptorCalls {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
         OpenFile file = environment.descriptors.file(call.i32(0));
-        count.put32(
-                0,
-                file.read(environment, nonNegative(call.i64(3)), totalBytes(pieces))
-                        .copyTo(pieces));
+        count.put32(0, file.readAt(environment, nonNegative(call.i64(3)), pieces, totalBytes(pieces)));
         return Errno.SUCCESS;
     }
 
@@ -67,7 +60,7 @@ final class DescriptorCalls {
         switch (environment.descriptors.get(call.i32(0))) {
             case Stream.STDOUT -> pieces.forEach(environment::print);
             case Stream.STDERR -> pieces.forEach(environment::log);
-            case OpenFile file -> file.seek(file.write(environment, file.position(), pieces));
+            case OpenFile file -> file.write(environment, pieces, totalBytes(pieces));
             default -> throw new Errno.Raised(Errno.BAD_DESCRIPTOR);
         }
         count.put32(0, totalBytes(pieces));
@@ -77,41 +70,58 @@ final class DescriptorCalls {
     static long writeAt(Environment environment, Arguments call) {
         List<MemorySegment> pieces = pieces(environment, call);
         Struct count = environment.memory.struct(call.u32(4), Integer.BYTES);
-        environment.descriptors.file(call.i32(0)).write(environment, nonNegative(call.i64(3)), pieces);
+        environment
+                .descriptors
+                .file(call.i32(0))
+                .writeAt(environment, nonNegative(call.i64(3)), pieces, totalBytes(pieces));
         count.put32(0, totalBytes(pieces));
         return Errno.SUCCESS;
     }
 
     static long truncate(Environment environment, Arguments call) {
-        environment.descriptors.file(call.i32(0)).truncate(environment, nonNegative(call.i64(1)));
+        if (!(environment.descriptors.get(call.i32(0)) instanceof OpenFile file) || !file.isWritable) {
+            return Errno.INVALID;
+        }
+        file.inode.resize(environment, nonNegative(call.i64(1)));
+        return Errno.SUCCESS;
+    }
+
+    static long allocate(Environment environment, Arguments call) {
+        OpenFile file = environment.descriptors.file(call.i32(0));
+        Errno.require(file.isWritable, Errno.BAD_DESCRIPTOR);
+        Errno.require(call.i64(2) > 0, Errno.INVALID);
+        long end = nonNegative(nonNegative(call.i64(1)) + call.i64(2));
+        if (end > file.inode.size(environment)) {
+            file.inode.resize(environment, end);
+        }
+        return Errno.SUCCESS;
+    }
+
+    /** Advice never changes what a program sees, and reading ahead already follows the pattern of its reads. */
+    static long advise(Environment environment, Arguments call) {
+        Errno.require(!(environment.descriptors.get(call.i32(0)) instanceof Stream), Errno.NOT_SEEKABLE);
+        Errno.require(call.i64(2) >= 0 && call.u32(3) <= LAST_ADVICE, Errno.INVALID);
         return Errno.SUCCESS;
     }
 
     static long sync(Environment environment, Arguments call) {
-        save(environment, call.i32(0));
-        return Errno.SUCCESS;
+        Descriptor descriptor = environment.descriptors.get(call.i32(0));
+        if (descriptor instanceof OpenFile file) {
+            environment.writeBehind.makeDue(file.inode);
+        }
+        return descriptor instanceof Stream ? Errno.INVALID : Errno.SUCCESS;
     }
 
     static long close(Environment environment, Arguments call) {
-        int result = Errno.SUCCESS;
-        try {
-            if (environment.descriptors.get(call.i32(0)) instanceof OpenFile file) {
-                file.syncBeforeClosing(environment);
-            }
-        } catch (Errno.Raised unsaved) {
-            result = unsaved.errno();
-        }
-        environment.descriptors.remove(call.i32(0));
-        return result;
+        close(environment, call.i32(0));
+        return Errno.SUCCESS;
     }
 
     static long renumber(Environment environment, Arguments call) {
-        int from = call.i32(0);
-        int to = call.i32(1);
-        if (!environment.descriptors.get(from).equals(environment.descriptors.get(to))) {
-            save(environment, to);
-            environment.descriptors.remove(to);
-            environment.descriptors.move(from, to);
+        environment.descriptors.get(call.i32(0));
+        if (call.i32(0) != call.i32(1)) {
+            close(environment, call.i32(1));
+            environment.descriptors.move(call.i32(0), call.i32(1));
         }
         return Errno.SUCCESS;
     }
@@ -121,84 +131,69 @@ final class DescriptorCalls {
         OpenFile file = environment.descriptors.file(call.i32(0));
         long origin = switch (call.i32(2)) {
             case 0 -> 0;
-            case 1 -> file.position();
-            case 2 -> file.size();
+            case 1 -> file.position(environment);
+            case 2 -> file.inode.size(environment);
             default -> throw new Errno.Raised(Errno.INVALID);
         };
         file.seek(origin + call.i64(1));
-        result.put64(0, file.position());
+        result.put64(0, origin + call.i64(1));
         return Errno.SUCCESS;
     }
 
     static long tell(Environment environment, Arguments call) {
-        environment
-                .memory
-                .struct(call.u32(1), Long.BYTES)
-                .put64(0, environment.descriptors.file(call.i32(0)).position());
+        Struct result = environment.memory.struct(call.u32(1), Long.BYTES);
+        result.put64(0, environment.descriptors.file(call.i32(0)).position(environment));
         return Errno.SUCCESS;
     }
 
     static long describe(Environment environment, Arguments call) {
         Struct fdstat = environment.memory.struct(call.u32(1), FDSTAT_BYTES);
         Descriptor descriptor = environment.descriptors.get(call.i32(0));
-        long rights = switch (descriptor) {
-            case Directory _ -> ALL_RIGHTS & ~RIGHT_READ & ~RIGHT_WRITE;
-            case OpenFile file -> rights(file.isReadable(), file.isWritable());
-            case Stream stream -> rights(stream == Stream.STDIN, stream != Stream.STDIN);
-        };
         fdstat.clear();
-        fdstat.put8(0, typeOf(descriptor));
-        fdstat.put16(2, flagsOf(descriptor));
-        fdstat.put64(8, rights);
+        switch (descriptor) {
+            case OpenFile file -> {
+                fdstat.put8(0, FileStatus.TYPE_FILE);
+                fdstat.put16(2, file.flags);
+                fdstat.put64(8, rights(file.isReadable, file.isWritable));
+            }
+            case Directory _ -> {
+                fdstat.put8(0, FileStatus.TYPE_DIRECTORY);
+                fdstat.put64(8, ALL_RIGHTS & ~RIGHT_READ & ~RIGHT_WRITE);
+            }
+            case Stream stream -> fdstat.put64(8, rights(stream == Stream.STDIN, stream != Stream.STDIN));
+            case OpenObject _ -> throw new Errno.Raised(Errno.BAD_DESCRIPTOR);
+        }
         fdstat.put64(16, ALL_RIGHTS);
         return Errno.SUCCESS;
     }
 
-    /** Nothing blocks and everything is synchronous, so only a change to appending would mean anything. */
+    /** Streams and folders never block and have nothing to sync, so every flag already holds for them. */
     static long setFlags(Environment environment, Arguments call) {
-        int flags = flagsOf(environment.descriptors.get(call.i32(0)));
-        return (call.i32(1) & FLAG_APPEND) == flags ? Errno.SUCCESS : Errno.NOT_SUPPORTED;
-    }
-
-    static long stat(Environment environment, Arguments call) {
-        Struct filestat = environment.memory.struct(call.u32(1), FILESTAT_BYTES);
-        return switch (environment.descriptors.get(call.i32(0))) {
-            case OpenFile file -> putFilestat(filestat, file.pin().key(), TYPE_FILE, file.size());
-            case Directory directory -> putFilestat(filestat, directory.prefix(), TYPE_DIRECTORY, 0);
-            case Stream stream -> putFilestat(filestat, stream.name(), TYPE_UNKNOWN, 0);
-        };
-    }
-
-    static long putFilestat(Struct filestat, String key, int type, long size) {
-        filestat.clear();
-        filestat.put64(8, inodeOf(key));
-        filestat.put8(16, type);
-        filestat.put64(24, 1);
-        filestat.put64(32, size);
+        Descriptor descriptor = environment.descriptors.get(call.i32(0));
+        Errno.requireOnly(call.i32(1), OpenFile.ALL_FLAGS);
+        if (descriptor instanceof OpenFile file) {
+            file.flags = call.i32(1);
+        }
         return Errno.SUCCESS;
     }
 
-    /** Programs compare inodes to see whether two names are one file, and skip entries whose inode is zero. */
-    static long inodeOf(String key) {
-        return 1L << Integer.SIZE | Integer.toUnsignedLong(key.hashCode());
-    }
-
-    private static void save(Environment environment, int number) {
-        if (environment.descriptors.get(number) instanceof OpenFile file) {
-            file.sync(environment);
-        }
-    }
-
-    private static int typeOf(Descriptor descriptor) {
-        return switch (descriptor) {
-            case OpenFile _ -> TYPE_FILE;
-            case Directory _ -> TYPE_DIRECTORY;
-            case Stream _ -> TYPE_UNKNOWN;
+    /** For a call that no descriptor here supports. A number that is not open is still reported as that. */
+    static HostFunction.Body failingWith(int errno) {
+        return (environment, call) -> {
+            environment.descriptors.get(call.i32(0));
+            return errno;
         };
     }
 
-    private static int flagsOf(Descriptor descriptor) {
-        return descriptor instanceof OpenFile file && file.isAppending() ? FLAG_APPEND : 0;
+    /** A file is saved when the last descriptor that could have written it is closed, or else the very last. */
+    private static void close(Environment environment, int number) {
+        if (environment.descriptors.get(number) instanceof OpenFile closed
+                && environment.descriptors.files().stream()
+                        .noneMatch(other ->
+                                !other.equals(closed) && other.inode.equals(closed.inode) && other.isWritable)) {
+            environment.writeBehind.makeDue(closed.inode);
+        }
+        environment.descriptors.remove(number);
     }
 
     private static long rights(boolean read, boolean write) {

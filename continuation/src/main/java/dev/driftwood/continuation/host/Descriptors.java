@@ -1,16 +1,18 @@
 package dev.driftwood.continuation.host;
 
+import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.Descriptor.Stream;
-import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.wire.DirectoryState;
+import dev.driftwood.continuation.wire.ObjectRange;
 import dev.driftwood.continuation.wire.OpenDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** A function's open descriptors, by number. */
 final class Descriptors {
-    /** The preopened folder {@code /}, under which the buckets lie. */
+    /** The preopened folder {@code /}, under which the buckets and {@code tmp} lie. */
     static final int ROOT = 3;
 
     static final int MAX_OPEN = 256;
@@ -19,26 +21,34 @@ final class Descriptors {
 
     static final Map<Integer, OpenDescriptor> AT_START = Map.of(
             0,
-            toWire(Stream.STDIN),
+            streamToWire(Stream.STDIN),
             1,
-            toWire(Stream.STDOUT),
+            streamToWire(Stream.STDOUT),
             2,
-            toWire(Stream.STDERR),
+            streamToWire(Stream.STDERR),
             ROOT,
             OpenDescriptor.newBuilder()
-                    .setDirectory(DirectoryState.getDefaultInstance())
+                    .setDirectory(DirectoryState.newBuilder().setPreopened(true))
                     .build());
 
     private final Map<Integer, Descriptor> open = new TreeMap<>();
 
-    Descriptors(Map<Integer, OpenDescriptor> wire, Reservation reservation) {
+    private final Environment environment;
+
+    Descriptors(Environment environment, Map<Integer, OpenDescriptor> wire) {
+        this.environment = environment;
         wire.forEach((number, descriptor) -> {
             Environment.requireSound(number >= 0 && number < MAX_OPEN, "a descriptor's number");
             open.put(
                     number,
                     switch (descriptor.getKindCase()) {
-                        case FILE -> new OpenFile(descriptor.getFile(), reservation);
-                        case DIRECTORY -> new Directory(descriptor.getDirectory(), reservation);
+                        case FILE ->
+                            new OpenFile(
+                                    environment.inodes.atIndex(
+                                            descriptor.getFile().getInode()),
+                                    descriptor.getFile());
+                        case OBJECT -> object(descriptor.getObject());
+                        case DIRECTORY -> new Directory(descriptor.getDirectory(), environment.reservation);
                         case STREAM, KIND_NOT_SET -> stream(descriptor.getStream());
                     });
         });
@@ -64,8 +74,43 @@ final class Descriptors {
         return descriptor;
     }
 
-    boolean isObject(int number) {
-        return open.get(number) instanceof OpenFile file && file.isReadOnly();
+    /** Empty unless the SDK opened it. */
+    Optional<Pin> pinOf(int number) {
+        return open.get(number) instanceof OpenObject(var pin) ? Optional.of(pin) : Optional.empty();
+    }
+
+    boolean hasObjectOpen(String key) {
+        return open.values().stream()
+                .anyMatch(descriptor ->
+                        descriptor instanceof OpenObject(var pin) && pin.key().equals(key));
+    }
+
+    boolean hasOpen(Inode inode) {
+        return files().stream().anyMatch(file -> file.inode.equals(inode));
+    }
+
+    void repinObjects(Pin written) {
+        open.replaceAll((_, descriptor) ->
+                descriptor instanceof OpenObject(var pin) && pin.key().equals(written.key())
+                        ? new OpenObject(written)
+                        : descriptor);
+    }
+
+    /**
+     * The function has taken a lock. As on NFS, the files that it may go on to change are looked up again, since it may
+     * have opened them before the lock's last holder saved them. Files that it only reads keep their versions.
+     */
+    void revalidateWritableFiles() {
+        files().stream().filter(file -> file.isWritable).forEach(file -> file.inode.revalidate());
+    }
+
+    /** A scratch folder has been renamed, and descriptors that are open on it or below it stay with it. */
+    void followRename(String oldName, String newName) {
+        for (Descriptor descriptor : open.values()) {
+            if (descriptor instanceof Directory folder && (folder.name + "/").startsWith(oldName + "/")) {
+                folder.name = newName + folder.name.substring(oldName.length());
+            }
+        }
     }
 
     OpenFile file(int number) {
@@ -73,6 +118,7 @@ final class Descriptors {
             case OpenFile file -> file;
             case Directory _ -> throw new Errno.Raised(Errno.IS_DIRECTORY);
             case Stream _ -> throw new Errno.Raised(Errno.NOT_SEEKABLE);
+            case OpenObject _ -> throw new Errno.Raised(Errno.BAD_DESCRIPTOR);
         };
     }
 
@@ -92,12 +138,13 @@ final class Descriptors {
 
     /** Drops it without writing anything. */
     void remove(int number) {
-        switch (get(number)) {
-            case OpenFile file -> file.free();
-            case Directory directory -> directory.free();
-            case Stream _ -> {}
-        }
+        Descriptor removed = get(number);
         open.remove(number);
+        switch (removed) {
+            case OpenFile file -> environment.inodes.dropIfUnused(file.inode);
+            case Directory directory -> directory.free();
+            case Stream _, OpenObject _ -> {}
+        }
     }
 
     void move(int from, int toFreeNumber) {
@@ -105,15 +152,11 @@ final class Descriptors {
         open.remove(from);
     }
 
-    /** What files and folders hold outside the guest's memory. */
+    /** What the listings of folders hold outside the guest's memory. */
     long bufferedBytes() {
         long total = 0;
         for (Descriptor descriptor : open.values()) {
-            total += switch (descriptor) {
-                case OpenFile file -> file.bufferedBytes();
-                case Directory directory -> directory.bufferedBytes();
-                case Stream _ -> 0;
-            };
+            total += descriptor instanceof Directory directory ? directory.bufferedBytes() : 0;
         }
         return total;
     }
@@ -124,13 +167,26 @@ final class Descriptors {
         return wire;
     }
 
-    private static OpenDescriptor toWire(Descriptor descriptor) {
+    private OpenDescriptor toWire(Descriptor descriptor) {
         var wire = OpenDescriptor.newBuilder();
         return switch (descriptor) {
-            case OpenFile file -> wire.setFile(file.toWire()).build();
+            case OpenFile file ->
+                wire.setFile(file.toWire().setInode(environment.inodes.indexOf(file.inode)))
+                        .build();
+            case OpenObject(var pin) ->
+                wire.setObject(Pin.toWire(pin.read(0, 0))).build();
             case Directory directory -> wire.setDirectory(directory.toWire()).build();
-            case Stream stream -> wire.setStream(STREAMS.indexOf(stream)).build();
+            case Stream stream -> streamToWire(stream);
         };
+    }
+
+    private static OpenDescriptor streamToWire(Stream stream) {
+        return OpenDescriptor.newBuilder().setStream(STREAMS.indexOf(stream)).build();
+    }
+
+    private static OpenObject object(ObjectRange wire) {
+        Environment.requireSound(wire.getObjectBytes() >= 0, "an open object");
+        return new OpenObject(new Pin(wire.getKey(), wire.getVersion(), wire.getObjectBytes()));
     }
 
     private static Stream stream(int number) {

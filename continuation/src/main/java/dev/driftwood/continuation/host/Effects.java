@@ -58,7 +58,13 @@ final class Effects {
     }
 
     Answer perform(Effect effect) {
-        if (arrived == null) {
+        return take(attempt(effect));
+    }
+
+    /** As {@link #perform}, but a rejection is returned, and does not end the function. */
+    Answer attempt(Effect effect) {
+        Answer answer = arrived;
+        if (answer == null) {
             requireAnotherEffect();
             if (effect instanceof Effect.Mutation) {
                 requireWritable(0);
@@ -66,7 +72,8 @@ final class Effects {
             throw new Suspension(effect);
         }
         performed++;
-        return take(arrived);
+        arrived = null;
+        return answer;
     }
 
     Answer.Bytes read(Effect.Read read) {

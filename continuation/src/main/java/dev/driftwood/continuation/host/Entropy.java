@@ -2,21 +2,28 @@ package dev.driftwood.continuation.host;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import dev.driftwood.continuation.wire.FileTime;
 import dev.driftwood.continuation.wire.OwnedValues;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 
 /** A function's time and randomness, which follow from its inputs and from how often it has asked. */
 final class Entropy {
     /** Each look at the clock takes this long, so that a loop that waits for the clock ends. */
     static final long TICK_NANOS = 1_000;
 
+    /** Sleeping moves the clock no further than this, so that it never wraps around. */
+    private static final long MAX_ELAPSED_NANOS = Duration.ofDays(36_500).toNanos();
+
     private long randomState;
     private long clockNanos;
+    private long elapsedNanos;
     private boolean seen;
 
     Entropy(OwnedValues owned) {
         randomState = owned.getRandomState();
         clockNanos = owned.getClockNanos();
+        elapsedNanos = owned.getElapsedNanos();
         seen = owned.getSawTimeOrRandomness();
     }
 
@@ -24,6 +31,7 @@ final class Entropy {
         return OwnedValues.newBuilder()
                 .setRandomState(randomState)
                 .setClockNanos(clockNanos)
+                .setElapsedNanos(elapsedNanos)
                 .setSawTimeOrRandomness(seen);
     }
 
@@ -43,13 +51,29 @@ final class Entropy {
     long now() {
         seen = true;
         long now = clockNanos;
-        clockNanos += TICK_NANOS;
+        advance(TICK_NANOS);
         return now;
+    }
+
+    /** The time for a file. The function has not seen it until it asks for it. */
+    FileTime stamp() {
+        advance(TICK_NANOS);
+        return FileTime.newBuilder().setNanos(elapsedNanos).setSinceStart(true).build();
+    }
+
+    long nanosOf(FileTime time) {
+        seen |= time.getSinceStart();
+        return time.getNanos() + (time.getSinceStart() ? clockNanos - elapsedNanos : 0);
     }
 
     /** Sleeping only moves the clock. */
     void sleep(long nanos) {
+        advance(Math.clamp(MAX_ELAPSED_NANOS - elapsedNanos, 0, nanos));
+    }
+
+    private void advance(long nanos) {
         clockNanos += nanos;
+        elapsedNanos += nanos;
     }
 
     void fill(MemorySegment target) {

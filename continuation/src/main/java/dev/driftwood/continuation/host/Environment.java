@@ -10,12 +10,14 @@ import dev.driftwood.continuation.Usage;
 import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.memory.Slot;
+import dev.driftwood.continuation.wire.FailureState;
 import dev.driftwood.continuation.wire.OwnedValues;
 import dev.driftwood.continuation.wire.ViewReference;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The values that one run owns outside its memory: all that its host calls can see or change. */
 public final class Environment {
@@ -23,18 +25,27 @@ public final class Environment {
     final Reservation reservation;
     final GuestMemory memory;
     final Effects effects;
+    final Inodes inodes;
     final Descriptors descriptors;
+    final WriteBehind writeBehind;
+    final LookUps lookUps;
+    final Namespace namespace;
+    final ProcessInputs process;
     final ReadAhead readAhead;
     final Views views;
     final Entropy entropy;
     final Buffer joined;
+    private final long memoryLimit;
     private final int outputLimit;
     private final Buffer stdout;
     private final Buffer stderr;
 
+    private @Nullable FailureState failure;
+
     /** Throws {@link IllegalArgumentException} for values that no run could have had. */
     public Environment(
             OwnedValues owned, List<ViewReference> views, Limits limits, Slot slot, Reservation reservation) {
+        this.memoryLimit = limits.memoryBytes();
         this.outputLimit = limits.outputBytes();
         requireSound(
                 owned.getStdout().size() <= outputLimit && owned.getStderr().size() <= outputLimit, "the output");
@@ -42,12 +53,18 @@ public final class Environment {
         reservation.takeOnHeap(owned.getArguments().size());
         this.arguments = owned.getArguments();
         this.reservation = reservation;
-        this.memory = new GuestMemory(slot);
         this.effects = new Effects(limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
         this.joined = new Buffer(reservation, owned.getJoined());
-        this.descriptors = new Descriptors(owned.getDescriptorsMap(), reservation);
+        this.inodes = new Inodes(this, owned.getInodesList());
+        this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
+        this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
+        this.lookUps = new LookUps(this, owned.getLookUpsList());
+        this.namespace = new Namespace(this, owned.getNamespace());
+        this.process = new ProcessInputs(arguments, owned.getStdinPosition());
+        this.failure = owned.hasFailure() ? owned.getFailure() : null;
         this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());
         this.views = new Views(slot, effects, views);
+        this.memory = new GuestMemory(slot, this.views);
         this.entropy = new Entropy(owned);
         this.stdout = new Buffer(reservation, owned.getStdout());
         this.stderr = new Buffer(reservation, owned.getStderr());
@@ -63,8 +80,16 @@ public final class Environment {
     }
 
     public OwnedValues capture() {
-        return entropy.toWire()
-                .setArguments(arguments)
+        OwnedValues.Builder owned = entropy.toWire();
+        if (failure != null) {
+            owned.setFailure(failure);
+        }
+        return owned.setArguments(arguments)
+                .setStdinPosition(process.inputPosition())
+                .addAllInodes(inodes.toWire())
+                .setWriteBehind(writeBehind.toWire())
+                .setNamespace(namespace.toWire())
+                .addAllLookUps(lookUps.toWire())
                 .setStdout(stdout.copy())
                 .setStderr(stderr.copy())
                 .putAllDescriptors(descriptors.toWire())
@@ -78,7 +103,12 @@ public final class Environment {
 
     /** About the size of {@link #capture}, without copying anything. */
     public long ownedBytes() {
-        return arguments.size() + descriptors.bufferedBytes() + stdout.size() + stderr.size() + joined.size();
+        return arguments.size()
+                + inodes.draftBytes()
+                + descriptors.bufferedBytes()
+                + stdout.size()
+                + stderr.size()
+                + joined.size();
     }
 
     /** The pages that can travel as references to objects, ascending. */
@@ -106,19 +136,35 @@ public final class Environment {
         views.refetch();
     }
 
-    /** Saves the files that were left open, as a process's end would. It suspends like a host call. */
-    public Outcome succeed() {
-        if (effects.isTask()) {
-            throw new Failure(Failed.EXIT, "a task exited instead of returning its result");
+    /** The function has failed. The guest's stack will be shown after what it logged. */
+    public void recordFailure(Failure why, String guestStack) {
+        failure = FailureState.newBuilder()
+                .setCode(why.code())
+                .setMessage(String.valueOf(why.getMessage()))
+                .setGuestStack(guestStack)
+                .build();
+    }
+
+    /**
+     * Saves what must be saved now that the function has ended, and suspends like a host call to do so. After a success
+     * that is every file, as for any process. After a failure it is only a file that had been closed or synced.
+     */
+    public Outcome finish() {
+        if (effects.isTask() && failure == null) {
+            recordFailure(new Failure(Failed.EXIT, "a task exited instead of returning its result"), "");
         }
-        for (OpenFile file : descriptors.files()) {
-            try {
-                file.syncBeforeClosing(this);
-            } catch (Errno.Raised _) {
-                throw new Failure(Failed.REJECTED, file.pin().key() + " was created by someone else meanwhile");
+        try {
+            writeBehind.continueFlush();
+            if (failure == null) {
+                writeBehind.saveEverything();
+            } else {
+                writeBehind.beforeRead();
             }
+        } catch (Failure unsaved) {
+            // The save comes before the function's own failure in program order, so it is the one to report.
+            recordFailure(unsaved, "");
         }
-        return new Outcome.Succeeded(stdout.text(), stderr.text());
+        return outcome();
     }
 
     /** What a task prints is added to what its parent has printed already. */
@@ -133,15 +179,26 @@ public final class Environment {
         return new Outcome.Returned(result, stdout.text(), stderr.text());
     }
 
-    public Outcome fail(Failure failure) {
-        return fail(failure, "");
+    /** How it has ended, with nothing more saved. */
+    public Outcome outcome() {
+        String logged = stderr.text();
+        if (failure == null) {
+            return new Outcome.Succeeded(stdout.text(), logged);
+        }
+        String stack = failure.getGuestStack();
+        boolean midLine = !stack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
+        return new Failed(failure.getCode(), failure.getMessage(), logged + (midLine ? "\n" : "") + stack);
     }
 
-    /** The guest's stack goes after what it logged. */
-    public Outcome fail(Failure failure, String stack) {
-        String logged = stderr.text();
-        boolean midLine = !stack.isEmpty() && !logged.isEmpty() && !logged.endsWith("\n");
-        return failure.withStderr(logged + (midLine ? "\n" : "") + stack);
+    /** Its memory and its scratch files share one limit. */
+    public void requireMemoryFor(long moreBytes) {
+        if (memory.size() + inodes.scratchBytes() + moreBytes > memoryLimit) {
+            throw new Failure(Failed.MEMORY_LIMIT, beyondMemory(memoryLimit));
+        }
+    }
+
+    public static String beyondMemory(long limitBytes) {
+        return "it needs more than " + limitBytes + " bytes of memory";
     }
 
     public Usage usage(Duration cpu) {
@@ -150,13 +207,14 @@ public final class Environment {
 
     /** A function reads its own writes: every descriptor on the key moves to the new version. */
     void repin(String key, Answer.Written written) {
-        filesOn(key).forEach(file -> file.repin(new Pin(key, written.version(), written.size())));
+        var pin = new Pin(key, written.version(), written.size());
+        descriptors.repinObjects(pin);
+        inodes.storedAt(key).forEach(inode -> inode.repin(pin));
     }
 
-    List<OpenFile> filesOn(String key) {
-        return descriptors.files().stream()
-                .filter(file -> file.pin().key().equals(key))
-                .toList();
+    /** Whether anything would be pinned to a new version of the key, and so let the function see which that is. */
+    boolean hasOpen(String key) {
+        return descriptors.hasObjectOpen(key) || !inodes.storedAt(key).isEmpty();
     }
 
     void print(MemorySegment bytes) {

@@ -29,6 +29,7 @@ final class ForkCalls {
                     Failed.REJECTED, "a fork has 1 to " + Effect.Fork.MAX_TASKS + " tasks, not " + call.u32(0));
         }
         Struct lengths = environment.memory.struct(call.u32(1), call.u32(0) * Integer.BYTES);
+        environment.writeBehind.beforeEffect(null);
         environment.joined.free();
         Answer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
         if (answer instanceof Answer.Task task) {

@@ -13,13 +13,18 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The only way from a guest's pointer to its bytes. A bad pointer ends the function. */
 final class GuestMemory {
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private final Slot slot;
+    private final Views views;
     private final List<Range> usedByCall = new ArrayList<>();
 
-    GuestMemory(Slot slot) {
+    GuestMemory(Slot slot, Views views) {
+        this.views = views;
         this.slot = slot;
     }
 
@@ -27,6 +32,10 @@ final class GuestMemory {
     record Struct(MemorySegment bytes) {
         int i8(long offset) {
             return bytes.get(JAVA_BYTE, offset);
+        }
+
+        int u16(long offset) {
+            return Short.toUnsignedInt(bytes.get(JAVA_SHORT_UNALIGNED, offset));
         }
 
         long u32(long offset) {
@@ -75,7 +84,10 @@ final class GuestMemory {
         if (address + length > slot.size()) {
             throw misuse("a bad pointer: " + length + " bytes at " + address + " lie outside its memory");
         }
-        usedByCall.add(new Range(address, address + length));
+        var range = new Range(address, address + length);
+        usedByCall.add(range);
+        // A call that paused and moved before it came to this pointer may have left its bytes behind.
+        views.refetchOverlapping(range);
         return slot.bytes().asSlice(address, length);
     }
 
@@ -87,6 +99,18 @@ final class GuestMemory {
     String text(long address, long length, int most) {
         MemorySegment text = bytes(address, length).asSlice(0, Math.min(length, most));
         return new String(text.toArray(JAVA_BYTE), StandardCharsets.UTF_8);
+    }
+
+    /** As {@link #text}, but empty if the bytes are not UTF-8. Replacing them would make different names one. */
+    Optional<String> exactText(long address, long length, int most) {
+        String text = text(address, length, most);
+        boolean isExact = text.indexOf(REPLACEMENT_CHARACTER) < 0
+                || MemorySegment.ofArray(text.getBytes(StandardCharsets.UTF_8)).mismatch(bytes(address, length)) < 0;
+        return isExact ? Optional.of(text) : Optional.empty();
+    }
+
+    long size() {
+        return slot.size();
     }
 
     void zero(long address, long length) {

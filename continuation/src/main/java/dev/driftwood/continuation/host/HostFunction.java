@@ -39,10 +39,14 @@ public record HostFunction(String signature, boolean mayYield, Body body) {
 
     public long call(Environment environment, long[] arguments) {
         environment.memory.beginCall();
+        long result;
         try {
-            return body.call(environment, new Arguments(arguments));
+            environment.writeBehind.continueFlush();
+            result = body.call(environment, new Arguments(arguments));
         } catch (Errno.Raised raised) {
-            return raised.errno();
+            result = raised.errno();
         }
+        environment.lookUps.forget();
+        return result;
     }
 }

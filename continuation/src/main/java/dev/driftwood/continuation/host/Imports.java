@@ -10,8 +10,8 @@ import java.util.TreeMap;
 public final class Imports {
     private static final String SDK = "driftwood.";
     private static final String WASI = "wasi_snapshot_preview1.";
-    private static final Body SUCCEEDS = (_, _) -> Errno.SUCCESS;
     private static final Body UNSUPPORTED = (_, _) -> Errno.NOT_SUPPORTED;
+    private static final Body NO_SOCKETS = DescriptorCalls.failingWith(Errno.NOT_SOCKET);
     private static final Map<String, HostFunction> ALL = new TreeMap<>();
 
     static {
@@ -28,7 +28,7 @@ public final class Imports {
         direct(SDK + "take_results", "i:", ForkCalls::takeResults);
         direct(SDK + "return_from_task", "ii:", ForkCalls::returnFromTask);
         direct(SDK + "arguments", "ii:i", SdkCalls::arguments);
-        direct(SDK + "describe", "ii:", SdkCalls::describe);
+        yielding(SDK + "describe", "ii:", SdkCalls::describe);
         direct(SDK + "close", "i:", SdkCalls::close);
         direct(SDK + "discard", "ii:", SdkCalls::discard);
         direct(SDK + "fail", "iiii:", SdkCalls::fail);
@@ -42,48 +42,48 @@ public final class Imports {
         yielding(WASI + "fd_datasync", "i:i", DescriptorCalls::sync);
         yielding(WASI + "fd_close", "i:i", DescriptorCalls::close);
         yielding(WASI + "fd_renumber", "ii:i", DescriptorCalls::renumber);
-        direct(WASI + "fd_seek", "iIii:i", DescriptorCalls::seek);
-        direct(WASI + "fd_tell", "ii:i", DescriptorCalls::tell);
+        yielding(WASI + "fd_seek", "iIii:i", DescriptorCalls::seek);
+        yielding(WASI + "fd_tell", "ii:i", DescriptorCalls::tell);
         direct(WASI + "fd_fdstat_get", "ii:i", DescriptorCalls::describe);
         direct(WASI + "fd_fdstat_set_flags", "ii:i", DescriptorCalls::setFlags);
-        direct(WASI + "fd_filestat_get", "ii:i", DescriptorCalls::stat);
-        direct(WASI + "fd_advise", "iIIi:i", SUCCEEDS);
+        yielding(WASI + "fd_allocate", "iII:i", DescriptorCalls::allocate);
+        direct(WASI + "fd_advise", "iIIi:i", DescriptorCalls::advise);
+
+        yielding(WASI + "fd_filestat_get", "ii:i", StatusCalls::ofDescriptor);
+        yielding(WASI + "path_filestat_get", "iiiii:i", StatusCalls::ofPath);
+        direct(WASI + "fd_filestat_set_times", "iIIi:i", StatusCalls::setTimesOfDescriptor);
+        yielding(WASI + "path_filestat_set_times", "iiiiIIi:i", StatusCalls::setTimesOfPath);
 
         yielding(WASI + "path_open", "iiiiiIIii:i", PathCalls::open);
-        yielding(WASI + "path_filestat_get", "iiiii:i", PathCalls::stat);
+        yielding(WASI + "path_rename", "iiiiii:i", PathCalls::rename);
+        yielding(WASI + "path_readlink", "iiiiii:i", PathCalls::readLink);
+        yielding(WASI + "path_create_directory", "iii:i", PathCalls::makeFolder);
+        yielding(WASI + "path_remove_directory", "iii:i", PathCalls::removeFolder);
         yielding(WASI + "path_unlink_file", "iii:i", PathCalls::unlink);
         yielding(WASI + "fd_readdir", "iiiIi:i", PathCalls::readDirectory);
         direct(WASI + "fd_prestat_get", "ii:i", PathCalls::describeRoot);
         direct(WASI + "fd_prestat_dir_name", "iii:i", PathCalls::nameRoot);
-        // Folders are only the slashes in keys, so there is nothing to create or remove.
-        direct(WASI + "path_create_directory", "iii:i", SUCCEEDS);
-        direct(WASI + "path_remove_directory", "iii:i", SUCCEEDS);
 
         direct(WASI + "args_sizes_get", "ii:i", ProcessCalls::argumentSizes);
         direct(WASI + "args_get", "ii:i", ProcessCalls::arguments);
-        direct(WASI + "environ_sizes_get", "ii:i", ProcessCalls::environmentSizes);
-        direct(WASI + "environ_get", "ii:i", SUCCEEDS);
+        direct(WASI + "environ_sizes_get", "ii:i", ProcessCalls::variableSizes);
+        direct(WASI + "environ_get", "ii:i", ProcessCalls::variables);
         direct(WASI + "clock_res_get", "ii:i", ProcessCalls::clockResolution);
         direct(WASI + "clock_time_get", "iIi:i", ProcessCalls::time);
         direct(WASI + "random_get", "ii:i", ProcessCalls::random);
         direct(WASI + "poll_oneoff", "iiii:i", ProcessCalls::poll);
-        direct(WASI + "sched_yield", ":i", SUCCEEDS);
+        direct(WASI + "sched_yield", ":i", (_, _) -> Errno.SUCCESS);
         direct(WASI + "proc_exit", "i:", ProcessCalls::exit);
 
         // Standard libraries import these whether or not the program uses them.
-        direct(WASI + "fd_allocate", "iII:i", UNSUPPORTED);
-        direct(WASI + "fd_fdstat_set_rights", "iII:i", UNSUPPORTED);
-        direct(WASI + "fd_filestat_set_times", "iIIi:i", UNSUPPORTED);
-        direct(WASI + "path_filestat_set_times", "iiiiIIi:i", UNSUPPORTED);
+        direct(WASI + "fd_fdstat_set_rights", "iII:i", DescriptorCalls.failingWith(Errno.NOT_SUPPORTED));
         direct(WASI + "path_link", "iiiiiii:i", UNSUPPORTED);
-        direct(WASI + "path_readlink", "iiiiii:i", UNSUPPORTED);
-        direct(WASI + "path_rename", "iiiiii:i", UNSUPPORTED);
         direct(WASI + "path_symlink", "iiiii:i", UNSUPPORTED);
         direct(WASI + "proc_raise", "i:i", UNSUPPORTED);
-        direct(WASI + "sock_accept", "iii:i", UNSUPPORTED);
-        direct(WASI + "sock_recv", "iiiiii:i", UNSUPPORTED);
-        direct(WASI + "sock_send", "iiiii:i", UNSUPPORTED);
-        direct(WASI + "sock_shutdown", "ii:i", UNSUPPORTED);
+        direct(WASI + "sock_accept", "iii:i", NO_SOCKETS);
+        direct(WASI + "sock_recv", "iiiiii:i", NO_SOCKETS);
+        direct(WASI + "sock_send", "iiiii:i", NO_SOCKETS);
+        direct(WASI + "sock_shutdown", "ii:i", NO_SOCKETS);
     }
 
     private Imports() {}

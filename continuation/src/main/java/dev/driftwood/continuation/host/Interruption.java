@@ -2,7 +2,6 @@ package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Outcome.Failed;
 
 /** The ways in which a host call does not return. They are control flow, so they have no stack trace. */
 public abstract sealed class Interruption extends RuntimeException {
@@ -54,8 +53,8 @@ public abstract sealed class Interruption extends RuntimeException {
             this.code = code;
         }
 
-        Failed withStderr(String stderr) {
-            return new Failed(code, String.valueOf(getMessage()), stderr);
+        String code() {
+            return code;
         }
     }
 }

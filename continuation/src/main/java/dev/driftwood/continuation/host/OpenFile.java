@@ -1,97 +1,48 @@
 package dev.driftwood.continuation.host;
 
-import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Condition;
-import dev.driftwood.continuation.Effect;
-import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.wire.FileState;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.Optional;
 
-/**
- * An object opened as a file. It reads a pinned version until it is first written, and from then on a draft, which
- * syncing or closing saves as one effect. The draft of a file opened for appending holds only what is to be added.
- */
+/** A descriptor of a file: a position in an {@link Inode}, and what may be done there. */
 final class OpenFile implements Descriptor {
-    private final boolean readable;
-    private final boolean writable;
-    private final boolean appending;
-    private final Buffer draft;
-    private Pin pin;
+    static final int FLAG_APPEND = 1;
+
+    /** {@code O_DSYNC} and {@code O_SYNC}. The other two flags, for reads and against blocking, hold anyway. */
+    private static final int FLAGS_THAT_SYNC = 2 | 16;
+
+    static final int ALL_FLAGS = 31;
+
+    final Inode inode;
+    final boolean isReadable;
+    final boolean isWritable;
+
+    int flags;
+
+    /** Negative after blind appends, for so many bytes beyond their start. That is looked up only if someone asks. */
     private long position;
-    /** The first save must create the object. */
-    private boolean exclusive;
-    /** The draft is the file's contents. Never so when appending. */
-    private boolean drafted;
 
-    private boolean dirty;
-
-    OpenFile(FileState state, Reservation reservation) {
-        Environment.requireSound(
-                state.getSize() >= 0 && state.getPosition() >= 0 && !(state.getAppending() && state.getDrafted()),
-                "an open file");
-        readable = state.getReadable();
-        writable = state.getWritable();
-        appending = state.getAppending();
-        draft = new Buffer(reservation, state.getDraft());
-        pin = new Pin(state.getKey(), state.getVersion(), state.getSize());
+    OpenFile(Inode inode, FileState state) {
+        Environment.requireSound(state.getPosition() >= -Integer.MAX_VALUE && !inode.isFolder, "an open file");
+        this.inode = inode;
+        isReadable = state.getReadable();
+        isWritable = state.getWritable();
+        flags = state.getFlags();
         position = state.getPosition();
-        exclusive = state.getExclusive();
-        drafted = state.getDrafted();
-        dirty = state.getDirty();
     }
 
-    static FileState.Builder pinnedTo(Pin pin) {
+    FileState.Builder toWire() {
         return FileState.newBuilder()
-                .setKey(pin.key())
-                .setVersion(pin.version())
-                .setSize(pin.size());
-    }
-
-    FileState toWire() {
-        return pinnedTo(pin)
                 .setPosition(position)
-                .setReadable(readable)
-                .setWritable(writable)
-                .setAppending(appending)
-                .setExclusive(exclusive)
-                .setDrafted(drafted)
-                .setDirty(dirty)
-                .setDraft(draft.copy())
-                .build();
+                .setReadable(isReadable)
+                .setWritable(isWritable)
+                .setFlags(flags);
     }
 
-    Pin pin() {
-        return pin;
-    }
-
-    /** The function has written this key, through this descriptor or any other way. Unsaved changes are kept. */
-    void repin(Pin written) {
-        pin = written;
-        if (!dirty) {
-            free();
+    long position(Environment environment) {
+        if (position < 0) {
+            position = inode.startOfBlindAppends(environment) - position;
         }
-    }
-
-    boolean isReadable() {
-        return readable;
-    }
-
-    boolean isWritable() {
-        return writable;
-    }
-
-    boolean isReadOnly() {
-        return readable && !writable && !dirty && !drafted;
-    }
-
-    boolean isAppending() {
-        return appending;
-    }
-
-    long position() {
         return position;
     }
 
@@ -100,95 +51,44 @@ final class OpenFile implements Descriptor {
         position = newPosition;
     }
 
-    long size() {
-        return drafted ? draft.size() : pin.size() + draft.size();
+    /** Returns how many bytes it read. */
+    long readAt(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+        Errno.require(isReadable, Errno.BAD_DESCRIPTOR);
+        return inode.read(environment, offset, length).copyTo(pieces);
     }
 
-    long bufferedBytes() {
-        return draft.size();
-    }
-
-    /** The bytes, fewer only at the end. Copy them before the next call. */
-    Answer.Bytes read(Environment environment, long offset, long length) {
-        Errno.require(readable, Errno.BAD_DESCRIPTOR);
-        if (drafted) {
-            long start = Math.min(offset, draft.size());
-            return new Answer.Bytes(draft.contents().asSlice(start, Math.min(length, draft.size() - start)));
+    void write(Environment environment, List<MemorySegment> pieces, long length) {
+        long offset = appends() ? 0 : position(environment);
+        writeAt(environment, offset, pieces, length);
+        if (length > 0 && !appends()) {
+            position = offset + length;
+        } else if (length > 0) {
+            position = inode.isAppendingBlindly() ? -inode.draftBytes() : inode.size(environment);
         }
-        sync(environment);
-        return environment.readAhead.read(pin, offset, length);
     }
 
-    /** Returns the position after the last byte. */
-    long write(Environment environment, long offset, List<MemorySegment> pieces) {
-        long at = appending ? draft.size() : offset;
-        beginChange(
-                environment,
-                at + pieces.stream().mapToLong(MemorySegment::byteSize).sum());
-        for (MemorySegment piece : pieces) {
-            draft.write(at, piece);
-            at += piece.byteSize();
-        }
-        return appending ? size() : at;
-    }
-
-    void truncate(Environment environment, long size) {
-        Errno.require(!appending, Errno.NOT_SUPPORTED);
-        beginChange(environment, size);
-        draft.resize(size);
-    }
-
-    void sync(Environment environment) {
-        save(environment, false);
-    }
-
-    /** The function cannot learn which version this makes, unless it has the object open another time. */
-    void syncBeforeClosing(Environment environment) {
-        save(environment, environment.filesOn(pin.key()).size() == 1);
-    }
-
-    private void save(Environment environment, boolean isBlind) {
-        if (!dirty) {
+    /** As on Linux, a file that is open for appending ignores the offset. */
+    void writeAt(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+        Errno.require(isWritable, Errno.BAD_DESCRIPTOR);
+        if (length == 0) {
             return;
         }
-        Answer answer = environment.effects.mutate(draft.size(), () -> mutation(draft.copy(), isBlind));
-        dirty = false;
-        if (answer instanceof Answer.Written written) {
-            exclusive = false;
-            environment.repin(pin.key(), written);
+        boolean syncs = (flags & FLAGS_THAT_SYNC) != 0;
+        if (syncs) {
+            // Making it due must not suspend the call, once the bytes have been written.
+            environment.writeBehind.beforeRead();
+        }
+        if (appends()) {
+            inode.append(environment, pieces, length);
         } else {
-            free();
-            throw new Errno.Raised(Errno.EXISTS);
+            inode.write(environment, offset, pieces, length);
+        }
+        if (syncs) {
+            environment.writeBehind.makeDue(inode);
         }
     }
 
-    void free() {
-        draft.free();
-        drafted = false;
-    }
-
-    private Effect.Mutation mutation(ByteString bytes, boolean isBlind) {
-        if (exclusive) {
-            return new Effect.Write(pin.key(), bytes, new Condition.IfAbsent());
-        }
-        return appending
-                ? new Effect.Append(pin.key(), bytes)
-                : new Effect.Write(pin.key(), bytes, new Condition.Always(), Optional.empty(), isBlind);
-    }
-
-    /** All drafts together count against the limit on bytes written, so that they are bounded before they are saved. */
-    private void beginChange(Environment environment, long end) {
-        Errno.require(writable, Errno.BAD_DESCRIPTOR);
-        environment.effects.requireWritable(end);
-        boolean mustLoad = !appending && !drafted && pin.size() > 0;
-        long growth = Math.max(mustLoad ? pin.size() : 0, end) - draft.size();
-        environment.effects.requireWritable(Math.max(0, growth) + environment.descriptors.bufferedBytes());
-        if (mustLoad) {
-            Answer.Bytes saved = environment.effects.read(pin.read(0, pin.size()));
-            draft.resize(saved.length());
-            saved.copyTo(draft.contents());
-        }
-        drafted = !appending;
-        dirty = true;
+    private boolean appends() {
+        return (flags & FLAG_APPEND) != 0;
     }
 }

@@ -1,21 +1,18 @@
 package dev.driftwood.continuation.host;
 
-import static dev.driftwood.continuation.host.DescriptorCalls.TYPE_DIRECTORY;
-import static dev.driftwood.continuation.host.DescriptorCalls.TYPE_FILE;
-
-import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Condition;
-import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.host.FileSystem.OpenMode;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
+import dev.driftwood.continuation.host.Namespace.Creating;
+import dev.driftwood.continuation.host.Namespace.Location;
 import dev.driftwood.continuation.wire.DirectoryState;
 import dev.driftwood.continuation.wire.FileState;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.Optional;
 
 /**
- * WASI's calls on paths. The file {@code /BUCKET/KEY} is the object {@code BUCKET/KEY}.
+ * WASI's calls on paths and folders. They decode their arguments, and leave the rest to a {@link FileSystem}.
  *
  * <pre>
  * prestat:  0 kind (1)            4 the name's length (4)
@@ -23,76 +20,98 @@ import java.util.ArrayList;
  * </pre>
  */
 final class PathCalls {
+    /** There are no links, so it makes no difference. */
+    static final int FOLLOW_LINKS = 1;
+
     private static final int OPEN_CREATE = 1;
     private static final int OPEN_DIRECTORY = 2;
     private static final int OPEN_EXCLUSIVE = 4;
     private static final int OPEN_TRUNCATE = 8;
+    private static final int ALL_OPEN_FLAGS = 15;
     private static final int PRESTAT_BYTES = 8;
     private static final int DIRENT_BYTES = 24;
 
     private PathCalls() {}
 
     static long open(Environment environment, Arguments call) {
-        String key = key(environment, call, 2);
         Struct result = environment.memory.struct(call.u32(8), Integer.BYTES);
+        int how = call.i32(4);
+        Errno.requireOnly(call.i32(1), FOLLOW_LINKS);
+        Errno.requireOnly(how, ALL_OPEN_FLAGS);
+        Errno.requireOnly(call.i32(7), OpenFile.ALL_FLAGS);
+        FileState access = FileState.newBuilder()
+                .setReadable((call.i64(5) & DescriptorCalls.RIGHT_READ) != 0)
+                .setWritable((call.i64(5) & DescriptorCalls.RIGHT_WRITE) != 0)
+                .setFlags(call.i32(7))
+                .build();
+        boolean create = (how & OPEN_CREATE) != 0;
+        boolean wantsFolder = (how & OPEN_DIRECTORY) != 0;
+        var mode = new OpenMode(
+                create,
+                create && (how & OPEN_EXCLUSIVE) != 0,
+                (how & OPEN_TRUNCATE) != 0,
+                (access.getFlags() & OpenFile.FLAG_APPEND) != 0 && !access.getReadable());
+        Errno.require(!(wantsFolder && create), Errno.INVALID);
         Errno.require(!environment.descriptors.isFull(), Errno.TOO_MANY_OPEN);
-        Descriptor opened;
-        if ((call.i32(4) & OPEN_DIRECTORY) != 0) {
-            String prefix = key.isEmpty() ? "" : key + "/";
-            opened = new Directory(DirectoryState.newBuilder().setPrefix(prefix).build(), environment.reservation);
+        Location location = locate(environment, call, 0, 2, create ? Creating.FILE : Creating.NOTHING);
+
+        Optional<Inode> file = Optional.empty();
+        if (wantsFolder || location.mustBeFolder()) {
+            Errno.require(!create, Errno.IS_DIRECTORY);
+            location.fileSystem().requireFolder(location.name());
         } else {
-            Errno.require(isObject(key), Errno.NO_ENTRY);
-            opened = new OpenFile(openFile(environment, key, call), environment.reservation);
+            file = location.fileSystem().open(location.name(), mode);
         }
+        // Some libraries ask for every right when they open a folder, so only a plain open is refused for writing.
+        Errno.require(
+                file.isPresent() || !(create || mode.truncate() || (access.getWritable() && !wantsFolder)),
+                Errno.IS_DIRECTORY);
+        Descriptor opened = file.isPresent()
+                ? new OpenFile(file.get(), access)
+                : new Directory(
+                        DirectoryState.newBuilder().setName(location.name()).build(), environment.reservation);
         result.put32(0, environment.descriptors.add(opened));
         return Errno.SUCCESS;
     }
 
-    private static FileState openFile(Environment environment, String key, Arguments call) {
-        boolean create = (call.i32(4) & OPEN_CREATE) != 0;
-        boolean exclusive = create && (call.i32(4) & OPEN_EXCLUSIVE) != 0;
-        boolean truncate = (call.i32(4) & OPEN_TRUNCATE) != 0;
-        boolean readable = (call.i64(5) & DescriptorCalls.RIGHT_READ) != 0;
-        boolean appending = !truncate && (call.i32(7) & DescriptorCalls.FLAG_APPEND) != 0;
-
-        // Modes "w" and "a" do not depend on what is there, so opening in them is no effect.
-        Pin pin = Pin.none(key);
-        if (!create || exclusive || !(truncate || (appending && !readable))) {
-            Effect lookUp = exclusive || truncate ? new Effect.Stat(key) : new Effect.Open(key);
-            if (environment.effects.perform(lookUp) instanceof Answer.Found(var version, var size)) {
-                Errno.require(!exclusive, Errno.EXISTS);
-                pin = truncate ? pin : new Pin(key, version, size);
-            } else {
-                Errno.require(create, Errno.NO_ENTRY);
-            }
-        }
-        boolean startsEmpty = pin.equals(Pin.none(key));
-        return OpenFile.pinnedTo(pin)
-                .setReadable(readable)
-                .setWritable((call.i64(5) & DescriptorCalls.RIGHT_WRITE) != 0)
-                .setAppending(appending)
-                .setExclusive(exclusive)
-                .setDrafted(startsEmpty && !appending)
-                .setDirty(startsEmpty)
-                .build();
-    }
-
-    static long stat(Environment environment, Arguments call) {
-        String key = key(environment, call, 2);
-        Struct filestat = environment.memory.struct(call.u32(4), DescriptorCalls.FILESTAT_BYTES);
-        if (!isObject(key)) {
-            return DescriptorCalls.putFilestat(filestat, key + "/", TYPE_DIRECTORY, 0);
-        }
-        return environment.effects.perform(new Effect.Stat(key)) instanceof Answer.Found found
-                ? DescriptorCalls.putFilestat(filestat, key, TYPE_FILE, found.size())
-                : Errno.NO_ENTRY;
-    }
-
     static long unlink(Environment environment, Arguments call) {
-        String key = key(environment, call, 1);
-        Errno.require(isObject(key), Errno.IS_DIRECTORY);
-        environment.effects.perform(new Effect.Delete(key, new Condition.Always()));
+        Location location = locate(environment, call, 0, 1, Creating.NOTHING);
+        if (location.mustBeFolder()) {
+            requireExisting(location);
+            return Errno.IS_DIRECTORY;
+        }
+        location.fileSystem().unlink(location.name());
         return Errno.SUCCESS;
+    }
+
+    static long makeFolder(Environment environment, Arguments call) {
+        Location location = locate(environment, call, 0, 1, Creating.FOLDER);
+        location.fileSystem().makeFolder(location.name());
+        return Errno.SUCCESS;
+    }
+
+    static long removeFolder(Environment environment, Arguments call) {
+        Location location = locate(environment, call, 0, 1, Creating.NOTHING);
+        location.fileSystem().removeFolder(location.name());
+        return Errno.SUCCESS;
+    }
+
+    static long rename(Environment environment, Arguments call) {
+        Location source = locate(environment, call, 0, 1, Creating.NOTHING);
+        Inode moved = environment.inodes.inScratch(source.name());
+        Location target =
+                locate(environment, call, 3, 4, moved != null && moved.isFolder ? Creating.FOLDER : Creating.FILE);
+        if (source.mustBeFolder()) {
+            requireExisting(source);
+        }
+        source.fileSystem().rename(source.name(), target);
+        return Errno.SUCCESS;
+    }
+
+    /** Nothing is a link. Programs rely on this error to resolve paths. */
+    static long readLink(Environment environment, Arguments call) {
+        requireExisting(locate(environment, call, 0, 1, Creating.NOTHING));
+        return Errno.INVALID;
     }
 
     /** A buffer that is not filled to its end means that the folder has ended, so the last entry may be cut. */
@@ -100,10 +119,10 @@ final class PathCalls {
         MemorySegment buffer = environment.memory.bytes(call.u32(1), call.u32(2));
         Struct used = environment.memory.struct(call.u32(4), Integer.BYTES);
         Directory directory = environment.descriptors.directory(call.i32(0));
-        int position = Math.clamp(call.i64(3), 0, Integer.MAX_VALUE);
+        int position = call.i64(3) < 0 ? Integer.MAX_VALUE : Math.clamp(call.i64(3), 0, Integer.MAX_VALUE);
         long at = 0;
         for (String name : directory.names(environment, position, (int) (buffer.byteSize() / DIRENT_BYTES) + 1)) {
-            MemorySegment entry = dirent(directory, name, ++position);
+            MemorySegment entry = dirent(environment, directory, name, ++position);
             long length = Math.min(entry.byteSize(), buffer.byteSize() - at);
             MemorySegment.copy(entry, 0, buffer, at, length);
             at += length;
@@ -113,7 +132,7 @@ final class PathCalls {
     }
 
     static long describeRoot(Environment environment, Arguments call) {
-        Errno.require(call.i32(0) == Descriptors.ROOT, Errno.BAD_DESCRIPTOR);
+        requirePreopened(environment, call);
         Struct prestat = environment.memory.struct(call.u32(1), PRESTAT_BYTES);
         prestat.clear();
         prestat.put32(4, "/".length());
@@ -121,43 +140,52 @@ final class PathCalls {
     }
 
     static long nameRoot(Environment environment, Arguments call) {
-        Errno.require(call.i32(0) == Descriptors.ROOT, Errno.BAD_DESCRIPTOR);
+        requirePreopened(environment, call);
         Errno.require(call.u32(2) > 0, Errno.NAME_TOO_LONG);
         environment.memory.struct(call.u32(1), call.u32(2)).put8(0, '/');
         return Errno.SUCCESS;
     }
 
-    private static MemorySegment dirent(Directory directory, String name, int next) {
-        boolean isFolder = name.endsWith("/");
-        byte[] bytes = name.substring(0, name.length() - (isFolder ? 1 : 0)).getBytes(StandardCharsets.UTF_8);
+    /** Resolves the path at one argument against the folder at another. */
+    static Location locate(Environment environment, Arguments call, int folderIndex, int pathIndex, Creating creating) {
+        Optional<String> path =
+                environment.memory.exactText(call.u32(pathIndex), call.u32(pathIndex + 1), SdkCalls.MAX_KEY_BYTES);
+        Directory folder = environment.descriptors.directory(call.i32(folderIndex));
+        Errno.require(call.u32(pathIndex + 1) <= SdkCalls.MAX_KEY_BYTES, Errno.NAME_TOO_LONG);
+        Errno.require(path.isPresent(), Errno.ILLEGAL_BYTES);
+        Errno.require(path.get().indexOf('\0') < 0, Errno.INVALID);
+        return environment.namespace.resolve(folder.name, path.get(), creating);
+    }
+
+    static FileStatus requireExisting(Location location) {
+        FileStatus status =
+                location.fileSystem().stat(location.name()).orElseThrow(() -> new Errno.Raised(Errno.NO_ENTRY));
+        Errno.require(status.isFolder() || !location.mustBeFolder(), Errno.NOT_DIRECTORY);
+        return status;
+    }
+
+    private static void requirePreopened(Environment environment, Arguments call) {
+        Errno.require(
+                environment.descriptors.get(call.i32(0)) instanceof Directory directory && directory.isPreopened,
+                Errno.BAD_DESCRIPTOR);
+    }
+
+    private static MemorySegment dirent(Environment environment, Directory directory, String entry, int next) {
+        boolean isFolder = entry.endsWith("/");
+        String name = entry.substring(0, entry.length() - (isFolder ? 1 : 0));
+        String path = switch (name) {
+            case "." -> directory.name;
+            case ".." -> directory.name.substring(0, Math.max(0, directory.name.lastIndexOf('/')));
+            default -> directory.name.isEmpty() ? name : directory.name + "/" + name;
+        };
+        Inode scratch = environment.inodes.inScratch(path);
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
         var dirent = new Struct(MemorySegment.ofArray(new byte[DIRENT_BYTES + bytes.length]));
         dirent.put64(0, next);
-        dirent.put64(8, DescriptorCalls.inodeOf(directory.prefix() + name));
+        dirent.put64(8, scratch != null ? scratch.scratchNumber : FileStatus.numberOf(path));
         dirent.put32(16, bytes.length);
-        dirent.put8(20, isFolder ? TYPE_DIRECTORY : TYPE_FILE);
+        dirent.put8(20, isFolder ? FileStatus.TYPE_DIRECTORY : FileStatus.TYPE_FILE);
         dirent.put(DIRENT_BYTES, bytes);
         return dirent.bytes();
-    }
-
-    /** The root and the buckets can only be folders. */
-    private static boolean isObject(String key) {
-        return key.contains("/");
-    }
-
-    /** Resolves the path at this argument against the folder that is the first. Nothing lies above the root. */
-    private static String key(Environment environment, Arguments call, int index) {
-        String path = environment.memory.text(call.u32(index), call.u32(index + 1), SdkCalls.MAX_KEY_BYTES);
-        String prefix = environment.descriptors.directory(call.i32(0)).prefix();
-        Errno.require(prefix.length() + call.u32(index + 1) <= SdkCalls.MAX_KEY_BYTES, Errno.NAME_TOO_LONG);
-        var parts = new ArrayList<String>();
-        for (String part : (prefix + path).split("/")) {
-            if (part.equals("..")) {
-                Errno.require(!parts.isEmpty(), Errno.NO_ENTRY);
-                parts.removeLast();
-            } else if (!part.isEmpty() && !part.equals(".")) {
-                parts.add(part);
-            }
-        }
-        return String.join("/", parts);
     }
 }

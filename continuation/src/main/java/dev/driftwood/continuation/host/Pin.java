@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.host;
 
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.wire.ObjectRange;
 
@@ -8,6 +9,11 @@ record Pin(String key, long version, long size) {
     /** For a file that does not exist yet, or whose old contents do not matter. */
     static Pin none(String key) {
         return new Pin(key, 0, 0);
+    }
+
+    /** The condition that nobody has written the key since. */
+    Condition isCurrent() {
+        return version == 0 ? new Condition.IfAbsent() : new Condition.IfVersion(version);
     }
 
     /** How many of the wanted bytes lie within the object. */

@@ -1,70 +1,66 @@
 package dev.driftwood.continuation.host;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
 import dev.driftwood.continuation.host.Interruption.Exit;
 import dev.driftwood.continuation.host.Interruption.Failure;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * WASI's calls about the process itself: its command line, clocks, randomness and end.
+ * WASI's calls about the process itself: its command line, environment, clocks, randomness and end.
  *
  * <pre>
- * subscription:  0 tag (8)   8 kind (1)    24 timeout (8)   40 is absolute (1)    48 bytes in all
- * event:         0 tag (8)   8 error (2)   10 kind (1)                            32 bytes in all
+ * subscription:  0 tag (8)   8 kind (1)    16 clock or descriptor (4)   24 timeout (8)   40 flags (2)   48 bytes in all
+ * event:         0 tag (8)   8 error (2)   10 kind (1)                  16 bytes ready (8)              32 bytes in all
  * </pre>
  */
 final class ProcessCalls {
-    private static final JsonFactory JSON = new JsonFactory();
     private static final int MAX_REASON_CHARS = 500;
     private static final int SUBSCRIPTION_BYTES = 48;
     private static final int EVENT_BYTES = 32;
+    private static final int MAX_SUBSCRIPTIONS = 4 * Descriptors.MAX_OPEN;
+
     private static final int KIND_CLOCK = 0;
+    private static final int KIND_READ = 1;
+    private static final int KIND_WRITE = 2;
+    private static final int TIMEOUT_IS_ABSOLUTE = 1;
+
+    /** The real-time clock is 0. The two after these measure CPU time, which would differ in a replay. */
+    private static final int MONOTONIC_CLOCK = 1;
+
+    private record Event(long tag, int kind, long waitNanos, int error, long readyBytes) {}
 
     private ProcessCalls() {}
 
     static long argumentSizes(Environment environment, Arguments call) {
-        List<byte[]> argv = argv(environment);
-        environment.memory.struct(call.u32(0), Integer.BYTES).put32(0, argv.size());
-        environment
-                .memory
-                .struct(call.u32(1), Integer.BYTES)
-                .put32(0, argv.stream().mapToLong(word -> word.length).sum());
-        return Errno.SUCCESS;
+        return putSizes(environment, call, environment.process.commandLine());
     }
 
     static long arguments(Environment environment, Arguments call) {
-        long pointer = call.u32(0);
-        long text = call.u32(1);
-        for (byte[] word : argv(environment)) {
-            environment.memory.struct(pointer, Integer.BYTES).put32(0, text);
-            environment.memory.struct(text, word.length).put(0, word);
-            pointer += Integer.BYTES;
-            text += word.length;
-        }
-        return Errno.SUCCESS;
+        return putStrings(environment, call, environment.process.commandLine());
     }
 
-    static long environmentSizes(Environment environment, Arguments call) {
-        environment.memory.struct(call.u32(0), Integer.BYTES).clear();
-        environment.memory.struct(call.u32(1), Integer.BYTES).clear();
-        return Errno.SUCCESS;
+    static long variableSizes(Environment environment, Arguments call) {
+        return putSizes(environment, call, environment.process.variables());
+    }
+
+    static long variables(Environment environment, Arguments call) {
+        return putStrings(environment, call, environment.process.variables());
     }
 
     static long clockResolution(Environment environment, Arguments call) {
+        Errno.require(call.u32(0) <= MONOTONIC_CLOCK, Errno.INVALID);
         environment.memory.struct(call.u32(1), Long.BYTES).put64(0, Entropy.TICK_NANOS);
         return Errno.SUCCESS;
     }
 
-    /** Every clock is the same one. */
+    /** Both clocks are the same one, which never goes back. */
     static long time(Environment environment, Arguments call) {
+        Errno.require(call.u32(0) <= MONOTONIC_CLOCK, Errno.INVALID);
         environment.memory.struct(call.u32(2), Long.BYTES).put64(0, environment.entropy.now());
         return Errno.SUCCESS;
     }
@@ -74,32 +70,28 @@ final class ProcessCalls {
         return Errno.SUCCESS;
     }
 
-    /** Reports the one subscription that is due first. Descriptors are always ready. */
+    /** Moves the clock to the subscriptions that are due first, and reports those. Descriptors are always ready. */
     static long poll(Environment environment, Arguments call) {
+        Errno.require(call.u32(2) > 0 && call.u32(2) <= MAX_SUBSCRIPTIONS, Errno.INVALID);
         Struct subscriptions = environment.memory.struct(call.u32(0), call.u32(2) * SUBSCRIPTION_BYTES);
-        Struct event = environment.memory.struct(call.u32(1), EVENT_BYTES);
+        Struct out = environment.memory.struct(call.u32(1), call.u32(2) * EVENT_BYTES);
         Struct count = environment.memory.struct(call.u32(3), Integer.BYTES);
-        Errno.require(call.u32(2) > 0, Errno.INVALID);
-        long first = 0;
-        long shortestWait = Long.MAX_VALUE;
+        var events = new ArrayList<Event>();
         for (long at = 0; at < subscriptions.bytes().byteSize(); at += SUBSCRIPTION_BYTES) {
-            long wait = 0;
-            if (subscriptions.i8(at + 8) == KIND_CLOCK) {
-                boolean absolute = (subscriptions.i8(at + 40) & 1) != 0;
-                wait = Math.max(0, subscriptions.i64(at + 24) - (absolute ? environment.entropy.now() : 0));
-            }
-            if (wait < shortestWait) {
-                first = at;
-                shortestWait = wait;
-            }
+            events.add(eventFor(environment, new Struct(subscriptions.bytes().asSlice(at, SUBSCRIPTION_BYTES))));
         }
+        long shortestWait = events.stream().mapToLong(Event::waitNanos).min().orElseThrow();
+        events.removeIf(event -> event.waitNanos > shortestWait);
         environment.entropy.sleep(shortestWait);
-        long tag = subscriptions.i64(first);
-        int kind = subscriptions.i8(first + 8);
-        event.clear();
-        event.put64(0, tag);
-        event.put8(10, kind);
-        count.put32(0, 1);
+        for (int i = 0; i < events.size(); i++) {
+            var event = new Struct(out.bytes().asSlice((long) i * EVENT_BYTES, EVENT_BYTES));
+            event.clear();
+            event.put64(0, events.get(i).tag);
+            event.put16(8, events.get(i).error);
+            event.put8(10, events.get(i).kind);
+            event.put64(16, events.get(i).readyBytes);
+        }
+        count.put32(0, events.size());
         return Errno.SUCCESS;
     }
 
@@ -113,41 +105,57 @@ final class ProcessCalls {
         throw new Failure(Failed.EXIT, "it exited with status " + call.i32(0) + detail);
     }
 
-    /** The strings under "argv" in the JSON arguments, each ending with a NUL. */
-    private static List<byte[]> argv(Environment environment) {
-        var words = new ArrayList<String>();
-        try (JsonParser json = JSON.createParser(environment.arguments.newInput())) {
-            if (json.nextToken() == JsonToken.START_OBJECT && skipTo(json, "argv")) {
-                if (json.currentToken() == JsonToken.START_ARRAY) {
-                    while (json.nextToken() == JsonToken.VALUE_STRING) {
-                        words.add(json.getText());
-                    }
-                }
-                if (json.currentToken() != JsonToken.END_ARRAY) {
-                    throw new Failure(Failed.BAD_ARGUMENTS, "the argument \"argv\" must be a list of strings");
-                }
-            }
-        } catch (IOException _) {
-            throw new Failure(Failed.BAD_ARGUMENTS, "the arguments are not JSON");
+    private static Event eventFor(Environment environment, Struct subscription) {
+        long tag = subscription.i64(0);
+        int kind = subscription.i8(8);
+        Errno.require(kind >= KIND_CLOCK && kind <= KIND_WRITE, Errno.INVALID);
+        try {
+            return kind == KIND_CLOCK
+                    ? new Event(tag, kind, waitFor(environment, subscription), Errno.SUCCESS, 0)
+                    : new Event(tag, kind, 0, Errno.SUCCESS, readyBytes(environment, subscription));
+        } catch (Errno.Raised raised) {
+            return new Event(tag, kind, 0, raised.errno(), 0);
         }
-        if (words.isEmpty()) {
-            words.add("function");
-        }
-        return words.stream()
-                .map(word -> (word + '\0').getBytes(StandardCharsets.UTF_8))
-                .toList();
     }
 
-    /** Leaves the parser at the member's value, if the object has that member. */
-    private static boolean skipTo(JsonParser json, String member) throws IOException {
-        while (json.nextToken() == JsonToken.FIELD_NAME) {
-            boolean found = json.currentName().equals(member);
-            json.nextToken();
-            if (found) {
-                return true;
-            }
-            json.skipChildren();
+    private static long waitFor(Environment environment, Struct subscription) {
+        Errno.require(subscription.u32(16) <= MONOTONIC_CLOCK, Errno.INVALID);
+        Errno.requireOnly(subscription.u16(40), TIMEOUT_IS_ABSOLUTE);
+        // It is unsigned, and programs pass the largest value to wait for ever.
+        long timeout = subscription.i64(24) < 0 ? Long.MAX_VALUE : subscription.i64(24);
+        return Math.max(0, timeout - (subscription.u16(40) == TIMEOUT_IS_ABSOLUTE ? environment.entropy.now() : 0));
+    }
+
+    /** A file reports one byte, as on other hosts. Its true size might take a look-up, and this call cannot pause. */
+    private static long readyBytes(Environment environment, Struct subscription) {
+        Descriptor descriptor = environment.descriptors.get((int) subscription.u32(16));
+        return descriptor == Stream.STDIN && subscription.i8(8) == KIND_READ
+                ? environment.process.unreadInput().byteSize()
+                : 1;
+    }
+
+    private static long putSizes(Environment environment, Arguments call, List<String> strings) {
+        long bytes =
+                strings.stream().mapToLong(string -> terminated(string).length).sum();
+        environment.memory.struct(call.u32(0), Integer.BYTES).put32(0, strings.size());
+        environment.memory.struct(call.u32(1), Integer.BYTES).put32(0, bytes);
+        return Errno.SUCCESS;
+    }
+
+    private static long putStrings(Environment environment, Arguments call, List<String> strings) {
+        long pointer = call.u32(0);
+        long text = call.u32(1);
+        for (String string : strings) {
+            byte[] bytes = terminated(string);
+            environment.memory.struct(pointer, Integer.BYTES).put32(0, text);
+            environment.memory.struct(text, bytes.length).put(0, bytes);
+            pointer += Integer.BYTES;
+            text += bytes.length;
         }
-        return false;
+        return Errno.SUCCESS;
+    }
+
+    private static byte[] terminated(String string) {
+        return (string + '\0').getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -42,6 +42,8 @@ final class SdkCalls {
     private static final int MISSING = -1;
     private static final int CONDITION_FAILED = -2;
 
+    private static final int ALWAYS = -1;
+
     private SdkCalls() {}
 
     static long arguments(Environment environment, Arguments call) {
@@ -59,9 +61,8 @@ final class SdkCalls {
         if (environment.descriptors.isFull()) {
             throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
         }
-        if (environment.effects.perform(new Effect.Open(key)) instanceof Answer.Found(var version, var size)) {
-            var state = OpenFile.pinnedTo(new Pin(key, version, size)).setReadable(true);
-            return environment.descriptors.add(new OpenFile(state.build(), environment.reservation));
+        if (environment.effects.perform(new Effect.Open(key)) instanceof Answer.Found found) {
+            return environment.descriptors.add(new Descriptor.OpenObject(new Pin(key, found.version(), found.size())));
         }
         return MISSING;
     }
@@ -94,7 +95,7 @@ final class SdkCalls {
     }
 
     static long close(Environment environment, Arguments call) {
-        pin(environment, call);
+        requireOpen(environment, call);
         environment.descriptors.remove(call.i32(0));
         return DONE;
     }
@@ -102,7 +103,7 @@ final class SdkCalls {
     static long stat(Environment environment, Arguments call) {
         var stat = new Effect.Stat(key(environment, call, 0));
         Struct info = environment.memory.struct(call.u32(2), INFO_BYTES);
-        return environment.effects.perform(stat) instanceof Answer.Found(var version, var size)
+        return environment.effects.perform(stat) instanceof Answer.Found(var version, var size, var _)
                 ? putInfo(info, 0, version, size)
                 : MISSING;
     }
@@ -143,12 +144,7 @@ final class SdkCalls {
                 environment,
                 call,
                 call.u32(5),
-                (key, bytes) -> new Effect.Write(
-                        key,
-                        bytes,
-                        condition,
-                        type,
-                        isUnseen && environment.filesOn(key).isEmpty()));
+                (key, bytes) -> new Effect.Write(key, bytes, condition, type, isUnseen && !environment.hasOpen(key)));
     }
 
     static long append(Environment environment, Arguments call) {
@@ -157,7 +153,12 @@ final class SdkCalls {
 
     static long delete(Environment environment, Arguments call) {
         var delete = new Effect.Delete(key(environment, call, 0), condition(call.i64(2)));
-        return environment.effects.perform(delete) instanceof Answer.ConditionFailed ? CONDITION_FAILED : DONE;
+        environment.namespace.buckets.pinFilesAt(delete.key());
+        if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
+            return CONDITION_FAILED;
+        }
+        environment.namespace.buckets.unlinkFilesAt(delete.key(), null);
+        return DONE;
     }
 
     static long discard(Environment environment, Arguments call) {
@@ -189,19 +190,26 @@ final class SdkCalls {
         return CONDITION_FAILED;
     }
 
+    /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first. */
     private static String key(Environment environment, Arguments call, int index) {
-        String key = environment.memory.text(call.u32(index), call.u32(index + 1), MAX_KEY_BYTES);
+        Optional<String> key = environment.memory.exactText(call.u32(index), call.u32(index + 1), MAX_KEY_BYTES);
         if (call.u32(index + 1) > MAX_KEY_BYTES) {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");
         }
-        return key;
+        environment.writeBehind.beforeEffect(null);
+        return key.orElseThrow(() -> GuestMemory.misuse("a name that is not UTF-8"));
     }
 
     private static Pin pin(Environment environment, Arguments call) {
-        if (!environment.descriptors.isObject(call.i32(0))) {
-            throw GuestMemory.misuse("an object that is not open");
-        }
-        return environment.descriptors.file(call.i32(0)).pin();
+        environment.writeBehind.beforeRead();
+        return requireOpen(environment, call);
+    }
+
+    private static Pin requireOpen(Environment environment, Arguments call) {
+        return environment
+                .descriptors
+                .pinOf(call.i32(0))
+                .orElseThrow(() -> GuestMemory.misuse("an object that is not open"));
     }
 
     private static long offset(Arguments call) {
@@ -212,7 +220,10 @@ final class SdkCalls {
     }
 
     private static Condition condition(long code) {
-        if (code < 0) {
+        if (code < ALWAYS) {
+            throw GuestMemory.misuse("a condition that is neither a version, nor 0 for absent, nor -1 for always");
+        }
+        if (code == ALWAYS) {
             return new Condition.Always();
         }
         return code == 0 ? new Condition.IfAbsent() : new Condition.IfVersion(code);

@@ -84,11 +84,20 @@ final class Views {
 
     /** Suspends until every view that was left behind is back. */
     void refetch() {
-        while (!leftBehind.isEmpty()) {
-            Reference reference = leftBehind.getFirst();
-            effects.refetch(reference.read).copyTo(slot.bytes().asSlice(reference.address));
-            leftBehind.removeFirst();
-            add(reference.address, reference.read);
+        refetchOverlapping(new Range(0, slot.size()));
+    }
+
+    /** The same, for only the views that a host call is about to touch. */
+    void refetchOverlapping(Range range) {
+        for (int i = 0; i < leftBehind.size(); ) {
+            Reference reference = leftBehind.get(i);
+            if (reference.pages().overlaps(range)) {
+                effects.refetch(reference.read).copyTo(slot.bytes().asSlice(reference.address));
+                leftBehind.remove(i);
+                add(reference.address, reference.read);
+            } else {
+                i++;
+            }
         }
     }
 

@@ -6,9 +6,11 @@ import dev.driftwood.continuation.Effect;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Versioned objects in memory, which answer effects as a store would. Every version is kept. */
@@ -16,8 +18,12 @@ public final class LocalObjects {
     private final NavigableMap<String, Integer> current = new TreeMap<>();
     private final List<byte[]> versions = new ArrayList<>();
 
+    /** Each with its slash. A bucket exists from its first write on. */
+    private final Set<String> buckets = new HashSet<>();
+
     /** The array is kept, and must not change. */
     public synchronized Answer.Written put(String key, byte[] bytes) {
+        buckets.add(key.substring(0, key.indexOf('/') + 1));
         versions.add(bytes);
         current.put(key, versions.size());
         return new Answer.Written(versions.size(), bytes.length);
@@ -55,11 +61,21 @@ public final class LocalObjects {
     }
 
     private Answer list(Effect.List list) {
-        return new Answer.Listing(current.tailMap(list.after(), false).entrySet().stream()
-                .filter(entry -> entry.getKey().startsWith(list.prefix()))
+        var entries = new TreeMap<String, Answer.Listing.Entry>();
+        if (list.asFolder()) {
+            buckets.forEach(bucket -> entries.put(bucket, new Answer.Listing.Entry(bucket, 0, 0)));
+        }
+        if (!list.asFolder() || !list.prefix().isEmpty()) {
+            current.tailMap(list.after(), false).entrySet().stream()
+                    .filter(object -> object.getKey().startsWith(list.prefix()))
+                    .limit(list.limit())
+                    .map(object -> new Answer.Listing.Entry(
+                            object.getKey(), object.getValue(), bytesOf(object.getValue()).length))
+                    .forEach(entry -> entries.put(entry.key(), entry));
+        }
+        return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
+                .filter(entry -> entry.key().startsWith(list.prefix()))
                 .limit(list.limit())
-                .map(entry ->
-                        new Answer.Listing.Entry(entry.getKey(), entry.getValue(), bytesOf(entry.getValue()).length))
                 .toList());
     }
 

@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
 /**
- * The frame around a continuation, version 1. Numbers are little-endian.
+ * The frame around a continuation, version 2. Numbers are little-endian.
  *
  * <pre>
  * 0       4         8         12             44              48          48 + n
@@ -26,15 +26,16 @@ import java.util.zip.CRC32C;
  */
 record EncodedContinuation(PausedRun run, MemorySegment pages) {
     private static final int MAGIC = 0x4E43_5744;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int VERSION_AT = 4;
     private static final int CRC_AT = 8;
     private static final int HASH_AT = 12;
     private static final int LENGTH_AT = 44;
     private static final int RUN_AT = 48;
 
-    /** Unsaved files, both outputs, and room for the call stack, the arguments and the bookkeeping. */
-    private static final int MAX_RUN_BYTES = Limits.MAX_WRITTEN_BYTES + 2 * Limits.MAX_OUTPUT_BYTES + (32 << 20);
+    /** Unsaved files, scratch files, both outputs, and room for the call stack, the arguments and the bookkeeping. */
+    private static final int MAX_RUN_BYTES =
+            Limits.MAX_WRITTEN_BYTES + Limits.MAX_SCRATCH_BYTES + 2 * Limits.MAX_OUTPUT_BYTES + (32 << 20);
 
     private static final long MAX_BYTES = RUN_AT + MAX_RUN_BYTES + Limits.MAX_MEMORY_BYTES;
     private static final ValueLayout.OfInt WORD = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

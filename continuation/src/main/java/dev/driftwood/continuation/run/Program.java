@@ -111,7 +111,7 @@ final class Program implements LoadedFunction {
     public Step start(Inputs inputs, Limits limits, Supervisor supervisor) {
         Watchdog.requireGuestThread();
         if (initialBytes > limits.memoryBytes()) {
-            var failed = new Failed(Failed.MEMORY_LIMIT, Run.beyondMemory(limits), "");
+            var failed = new Failed(Failed.MEMORY_LIMIT, Environment.beyondMemory(limits.memoryBytes()), "");
             return new Step.Finished(failed, new Usage(Duration.ZERO, 0, 0, false));
         }
         try {

@@ -92,7 +92,7 @@ final class Run {
                 waiting = new WithResult(program.imports.get(importIndex).call(environment, arguments));
             }
             if (waiting instanceof Exiting) {
-                return finish(environment.succeed());
+                return finish(environment.finish());
             }
             environment.refetchViews();
             sandbox.beginRewinding(stack);
@@ -107,7 +107,7 @@ final class Run {
                 case InCall(var importIndex, var arguments) ->
                     program.imports.get(importIndex).call(environment, arguments);
                 case WithResult _ -> environment.refetchViews();
-                case Exiting _ -> environment.succeed();
+                case Exiting _ -> environment.finish();
             }
         } catch (Suspension suspension) {
             return pause(suspension.effect());
@@ -150,9 +150,7 @@ final class Run {
         if (size > program.maximumBytes) {
             return false;
         }
-        if (size > limits.memoryBytes()) {
-            throw new Failure(Failed.MEMORY_LIMIT, beyondMemory(limits));
-        }
+        environment.requireMemoryFor(moreBytes);
         reservation.take(moreBytes);
         sandbox.growTo(size);
         return true;
@@ -167,10 +165,6 @@ final class Run {
         }
     }
 
-    static String beyondMemory(Limits limits) {
-        return "it needs more than " + limits.memoryBytes() + " bytes of memory";
-    }
-
     private Step runGuest() {
         try {
             byte[] unwound = sandbox.run();
@@ -183,7 +177,7 @@ final class Run {
         }
         waiting = new Exiting();
         stack = NO_STACK;
-        return finish(environment.succeed());
+        return finish(environment.finish());
     }
 
     /** Charges the work to the run, turns every way in which it can end into a step, and cleans up unless paused. */
@@ -194,7 +188,7 @@ final class Run {
         } catch (Suspension suspension) {
             step = pause(suspension.effect());
         } catch (Failure failure) {
-            step = finish(environment.fail(failure));
+            step = fail(failure, "");
         } catch (Return returned) {
             step = finish(returned.outcome());
         } catch (Trap trap) {
@@ -227,13 +221,28 @@ final class Run {
     private Step ended(Trap trap) {
         if (trap.why() != Trap.Cause.STOPPED) {
             var failure = new Failure(Failed.TRAP, String.valueOf(trap.getMessage()));
-            return finish(environment.fail(failure, program.describeStack(trap.guestStack())));
+            return fail(failure, program.describeStack(trap.guestStack()));
         }
         if (cpuNanos < limits.cpu().toNanos()) {
             return Step.Abandoned.CANCELLED;
         }
         String message = "it used more than " + limits.cpu().toMillis() + " ms of CPU time";
-        return finish(environment.fail(new Failure(Failed.CPU_LIMIT, message)));
+        // It could as well have been stopped just before it closed its last file, so that need not be saved.
+        environment.recordFailure(new Failure(Failed.CPU_LIMIT, message), "");
+        return finish(environment.outcome());
+    }
+
+    private Step fail(Failure failure, String guestStack) {
+        environment.recordFailure(failure, guestStack);
+        waiting = new Exiting();
+        stack = NO_STACK;
+        try {
+            return finish(environment.finish());
+        } catch (Suspension suspension) {
+            return pause(suspension.effect());
+        } catch (MemoryRefused _) {
+            return Step.Abandoned.OUT_OF_BUDGET;
+        }
     }
 
     private Step.Yielded pause(Effect effect) {

@@ -9,6 +9,6 @@ sealed interface Waiting {
     /** The host call is done, and the guest gets this result as soon as its views are back. */
     record WithResult(long result) implements Waiting {}
 
-    /** The program has ended, and the files that it left open are being saved. */
+    /** The program has ended, and the files that it has not saved are being saved. */
     record Exiting() implements Waiting {}
 }

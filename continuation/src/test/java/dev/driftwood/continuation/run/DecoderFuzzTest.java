@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.driftwood.continuation.Answer;
@@ -64,6 +65,10 @@ class DecoderFuzzTest {
         collect(Guests.c("sdk"), Runs.sdk("changes"));
         collect(Guests.c("plain"), Runs.plain("files"));
         collect(Guests.c("plain"), Runs.plain("folders"));
+        for (String name :
+                List.of("rename_temporary", "fail_after_closing", "scratch", "prefixes", "unlink_while_open")) {
+            collect(Guests.c("files"), Runs.inputs("{\"argv\": [\"files\", \"" + name + "\"]}"));
+        }
     }
 
     @Property(tries = 3_000)
@@ -184,6 +189,10 @@ class DecoderFuzzTest {
                 changed[random.nextInt(changed.length)] = (byte) random.nextInt();
                 yield ByteString.copyFrom(changed);
             }
+            case EnumValueDescriptor choice ->
+                choice.getType()
+                        .getValues()
+                        .get(random.nextInt(choice.getType().getValues().size()));
             default -> throw new AssertionError(value);
         };
     }

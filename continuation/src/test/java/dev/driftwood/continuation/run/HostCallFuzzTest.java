@@ -51,7 +51,7 @@ class HostCallFuzzTest {
 
     /**
      * What each parameter means, so that most calls get past their checks: a Descriptor, the Root, an Object that is
-     * surely open, a Key and its Length, a Pointer, a Size, an offset X, a Vector, a Number that is small, Flags.
+     * surely open, a Key and its Length, a Pointer, a Size, an offset X, a Vector, a Number that is small, Flags, a Bit, Half a byte of flags.
      */
     private static final Map<String, String> PLAUSIBLE = Map.ofEntries(
             Map.entry("driftwood.open", "KL"),
@@ -64,9 +64,15 @@ class HostCallFuzzTest {
             Map.entry("driftwood.write", "KLPSFP"),
             Map.entry("driftwood.append", "KLPSP"),
             Map.entry("driftwood.delete", "KLF"),
-            Map.entry("wasi_snapshot_preview1.path_open", "RNKLFFFFP"),
+            Map.entry("wasi_snapshot_preview1.path_open", "RBKLHFFHP"),
+            Map.entry("wasi_snapshot_preview1.path_rename", "RKLRKL"),
+            Map.entry("wasi_snapshot_preview1.path_create_directory", "RKL"),
+            Map.entry("wasi_snapshot_preview1.path_remove_directory", "RKL"),
+            Map.entry("wasi_snapshot_preview1.fd_filestat_get", "DP"),
+            Map.entry("wasi_snapshot_preview1.fd_allocate", "DXS"),
+            Map.entry("wasi_snapshot_preview1.fd_fdstat_set_flags", "DH"),
             Map.entry("wasi_snapshot_preview1.path_unlink_file", "RKL"),
-            Map.entry("wasi_snapshot_preview1.path_filestat_get", "RNKLP"),
+            Map.entry("wasi_snapshot_preview1.path_filestat_get", "RBKLP"),
             Map.entry("wasi_snapshot_preview1.fd_read", "DVNP"),
             Map.entry("wasi_snapshot_preview1.fd_write", "DVNP"),
             Map.entry("wasi_snapshot_preview1.fd_pread", "DVNXP"),
@@ -128,7 +134,9 @@ class HostCallFuzzTest {
             case 'D' -> random.nextInt(6) == 0 ? random.nextInt(10) : 6 + random.nextInt(2);
             case 'R' -> 3;
             case 'O' -> 5;
-            case 'K' -> 8L * (1 + random.nextInt(3));
+            case 'K' -> 8L * (1 + random.nextInt(5));
+            case 'B' -> random.nextInt(2);
+            case 'H' -> random.nextInt(16);
             case 'L' -> random.nextInt(8) == 0 ? 1 : 5;
             case 'P' -> FREE_FROM + 4096L * random.nextInt(60);
             case 'S' -> random.nextInt(random.nextBoolean() ? 2_000 : 260_000);
@@ -164,7 +172,7 @@ class HostCallFuzzTest {
         iovecs.putInt(100_000).putInt(70_000).putInt(FREE_FROM).putInt(300);
         return """
             (module %s (memory %d)
-              (data (i32.const 0) "b/fuz...b/one...b/two...b/new") (data (i32.const %d) "%s")
+              (data (i32.const 0) "b/fuz...b/one...b/two...b/new...tmp/a...b/d/e") (data (i32.const %d) "%s")
               (func (export "_start") (local $at i32)
                 (local.set $at (i32.const %d))
                 (drop (call $driftwood.read (call $driftwood.open (i32.const 0) (i32.const 5))

@@ -2,6 +2,7 @@ package dev.driftwood.continuation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
@@ -17,6 +18,7 @@ import dev.driftwood.continuation.local.LocalRunner.Result;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -80,9 +82,33 @@ final class Runs {
         return LocalRunner.onGuestThread(() -> {
             Step step = first;
             while (step instanceof Step.Yielded(var effect, var rest)) {
-                step = rest.resume(objects.answer(effect));
+                step = rest.resume(
+                        effect instanceof Effect.Fork
+                                ? new Answer.Rejected("no tasks run here")
+                                : objects.answer(effect));
             }
             return step;
+        });
+    }
+
+    /** Starts several runs, and answers their effects one at a time in a random order, as a shared store would. */
+    static List<Outcome> interleaved(
+            LoadedFunction function, Inputs inputs, int runs, LocalObjects objects, Random order) {
+        return LocalRunner.onGuestThread(() -> {
+            var steps = new ArrayList<Step>();
+            for (int run = 0; run < runs; run++) {
+                steps.add(function.start(
+                        new Inputs(inputs.arguments(), run, inputs.time()), Limits.DEFAULT, Supervisor.UNBOUNDED));
+            }
+            var outcomes = new ArrayList<Outcome>();
+            while (!steps.isEmpty()) {
+                switch (steps.remove(order.nextInt(steps.size()))) {
+                    case Step.Yielded(var effect, var rest) -> steps.add(rest.resume(objects.answer(effect)));
+                    case Step.Finished(var outcome, var _) -> outcomes.add(outcome);
+                    case Step.Abandoned why -> throw new AssertionError(why);
+                }
+            }
+            return outcomes;
         });
     }
 

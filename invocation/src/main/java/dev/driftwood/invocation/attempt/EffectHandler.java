@@ -58,8 +58,8 @@ public record EffectHandler(
 
     private Answer perform(Attempt attempt, Effect effect, Continuation rest, Scratch scratch)
             throws Doomed, Superseded, HomeUnreachable {
-        Optional<Answer> denied =
-                StoreEffects.deny(effect, Grants.of(attempt.request().getCode()));
+        Grants grants = Grants.of(attempt.request().getCode());
+        Optional<Answer> denied = StoreEffects.deny(effect, grants);
         if (denied.isPresent()) {
             return denied.get();
         }
@@ -68,7 +68,7 @@ public record EffectHandler(
             case Effect.Refetch(var read) -> store.read(read, scratch);
             case Effect.Open(var key) -> lookUp(attempt, key);
             case Effect.Stat(var key) -> lookUp(attempt, key);
-            case Effect.List list -> attempt.history().answer(() -> store.list(list));
+            case Effect.List list -> attempt.history().answer(() -> store.list(list, grants));
             case Effect.Fork fork -> forks.answer(attempt, fork, rest);
             case Effect.Mutation mutation -> commits.writeOnce(attempt, mutation);
         };

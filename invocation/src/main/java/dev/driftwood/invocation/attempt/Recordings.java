@@ -20,8 +20,8 @@ final class Recordings {
                 "read " + version + " " + offset + " " + length + " " + key;
             case Effect.Refetch(var read) -> describe(read);
             case Effect.Fork(int tasks) -> "fork " + tasks;
-            case Effect.List(var prefix, var after, int limit) ->
-                "list " + limit + " " + prefix.length() + " " + prefix + after;
+            case Effect.List(var prefix, var after, int limit, boolean asFolder) ->
+                (asFolder ? "folder " : "list ") + limit + " " + prefix.length() + " " + prefix + after;
             case Effect.Write(var key, var _, var condition, var contentType, var _) ->
                 contentType
                                 .map(type -> "as " + type.length() + " " + type + " ")
@@ -46,7 +46,8 @@ final class Recordings {
     static ByteString record(Answer answer) {
         var recorded = RecordedAnswer.newBuilder();
         switch (answer) {
-            case Answer.Found(long version, long size) -> recorded.setFound(version("", version, size));
+            case Answer.Found(long version, long size, long modifiedMillis) ->
+                recorded.setFound(version("", version, size).setModifiedMillis(modifiedMillis));
             case Answer.Missing() -> recorded.setMissing(true);
             case Answer.Listing(var entries) -> {
                 var listing = recorded.getListingBuilder();
@@ -71,7 +72,9 @@ final class Recordings {
         return switch (recorded.getKindCase()) {
             case FOUND ->
                 new Answer.Found(
-                        recorded.getFound().getVersion(), recorded.getFound().getSize());
+                        recorded.getFound().getVersion(),
+                        recorded.getFound().getSize(),
+                        recorded.getFound().getModifiedMillis());
             case MISSING -> new Answer.Missing();
             case LISTING ->
                 new Answer.Listing(recorded.getListing().getVersionsList().stream()

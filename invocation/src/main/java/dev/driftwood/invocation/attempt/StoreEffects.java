@@ -68,7 +68,7 @@ public final class StoreEffects {
 
     /** The answer to an effect that the grants do not allow. They are in the accepted record, so a replay agrees. */
     static Optional<Answer> deny(Effect effect, Grants grants) {
-        if (effect instanceof Effect.Fork) {
+        if (effect instanceof Effect.Fork || (effect instanceof Effect.List list && list.asFolder())) {
             return Optional.empty();
         }
         boolean listsABucket = effect instanceof Effect.List && !effect.key().contains("/");
@@ -90,7 +90,8 @@ public final class StoreEffects {
             ObjectName name = ObjectName.parse(key);
             requireAvailable(name, false);
             return watched(name, false, () -> store.open(name, patience(0)))
-                    .<Answer>map(found -> new Answer.Found(found.version(), found.size()))
+                    .<Answer>map(found -> new Answer.Found(
+                            found.version(), found.size(), found.modified().toEpochMilli()))
                     .orElseGet(Answer.Missing::new);
         } catch (InvalidNameException _) {
             return new Answer.Missing();
@@ -210,7 +211,13 @@ public final class StoreEffects {
         }
     }
 
-    Answer list(Effect.List list) {
+    Answer list(Effect.List list, Grants grants) {
+        return list.asFolder()
+                ? new FolderListing(grants, () -> store.buckets(patience(0)), this::listKeys).answer(list)
+                : listKeys(list);
+    }
+
+    private Answer listKeys(Effect.List list) {
         int slash = list.prefix().indexOf('/');
         String bucket = slash < 0 ? list.prefix() : list.prefix().substring(0, slash);
         try {

@@ -7,6 +7,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
@@ -230,5 +231,10 @@ final class SimulatedStore implements ObjectCalls {
     @Override
     public Listing list(Listing.Request request, Deadline deadline) {
         throw new AssertionError("no simulated function lists");
+    }
+
+    @Override
+    public List<Bucket> buckets(Deadline deadline) {
+        throw new UnsupportedOperationException("no simulated function lists a folder");
     }
 }

@@ -39,8 +39,11 @@ record TestCluster(LocalCluster nodes) {
     }
 
     byte[] compileGuest(String guest) {
-        Path wasm = nodes.dir().resolve(guest + ".wasm");
-        Path source = Checkout.root().resolve("lab/src/test/resources/guests/" + guest + ".c");
+        return compileGuest(Checkout.root().resolve("lab/src/test/resources/guests/" + guest + ".c"));
+    }
+
+    byte[] compileGuest(Path source) {
+        Path wasm = nodes.dir().resolve(source.getFileName() + ".wasm");
         Tool.of(Checkout.root().resolve("functions/sdk/cc").toString(), source.toString(), "-o", wasm.toString())
                 .run();
         return Folders.readBytes(wasm);

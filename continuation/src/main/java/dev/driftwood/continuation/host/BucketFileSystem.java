@@ -1,0 +1,297 @@
+package dev.driftwood.continuation.host;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.host.LookUps.FolderStatus;
+import dev.driftwood.continuation.host.LookUps.ObjectStatus;
+import dev.driftwood.continuation.wire.InodeState;
+import dev.driftwood.continuation.wire.InodeState.Change;
+import java.lang.foreign.MemorySegment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as a tree: the file {@code BUCKET/KEY} is that object, and a folder exists if some key begins with its name
+ * and a slash. A file needs no folder to be made first.
+ *
+ * <p>Making a folder writes an empty object under its name and a slash, as S3's tools do, on the condition that there is
+ * none. So it is exclusive across invocations, and programs such as SQLite can use it as a lock.
+ */
+final class BucketFileSystem implements FileSystem {
+    /** Far deeper than any tree that a program removes from the leaves up. */
+    private static final int MAX_EMPTIED_FOLDERS = 64;
+
+    private final Environment environment;
+
+    /** Folders that this run has removed something from. They go on existing for it, even if no key is left in them. */
+    private final SequencedSet<String> emptiedFolders;
+
+    BucketFileSystem(Environment environment, List<String> emptiedFolders) {
+        Environment.requireSound(emptiedFolders.size() <= MAX_EMPTIED_FOLDERS, "the number of emptied folders");
+        this.environment = environment;
+        this.emptiedFolders = new LinkedHashSet<>(emptiedFolders);
+    }
+
+    SequencedSet<String> emptiedFolders() {
+        return emptiedFolders;
+    }
+
+    @Override
+    public Optional<FileStatus> stat(String name) {
+        Inode unsaved = environment.inodes.unsavedAt(name);
+        if (unsaved != null) {
+            return Optional.of(FileStatus.of(unsaved, environment));
+        }
+        if (!isKey(name)) {
+            return asFolder(name);
+        }
+        ObjectStatus object = environment.lookUps.stat(name, null);
+        if (object.ifPermitted() == null && isFolder(name)) {
+            return asFolder(name);
+        }
+        return Optional.ofNullable(object.orFail())
+                .map(found -> FileStatus.ofObject(name, found.size(), found.modifiedMillis()));
+    }
+
+    @Override
+    public void requireFolder(String name) {
+        if (!isFolder(name)) {
+            throw new Errno.Raised(stat(name).isPresent() ? Errno.NOT_DIRECTORY : Errno.NO_ENTRY);
+        }
+    }
+
+    @Override
+    public Optional<Inode> open(String name, OpenMode mode) {
+        if (!isKey(name)) {
+            Errno.require(isFolder(name), Errno.NO_ENTRY);
+            Errno.require(!mode.exclusive(), Errno.EXISTS);
+            return Optional.empty();
+        }
+        Inode inode = environment.inodes.unsavedAt(name);
+        if (inode != null) {
+            Errno.require(!mode.exclusive(), Errno.EXISTS);
+        } else if (mode.create() && !mode.exclusive() && (mode.truncate() || mode.onlyAppends())) {
+            inode = openWithoutLooking(name, mode);
+        } else {
+            inode = lookUpAndOpen(name, mode);
+        }
+        if (inode != null && mode.truncate()) {
+            environment.writeBehind.beforeChanging(inode);
+            inode.replace(environment);
+        }
+        return Optional.ofNullable(inode);
+    }
+
+    @Override
+    public void unlink(String name) {
+        if (!isKey(name)) {
+            throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
+        }
+        Inode unsaved = environment.inodes.unsavedAt(name);
+        // Nothing of a file that was created exclusively has reached the store, and what is there is not this file.
+        ObjectStatus object = unsaved != null && unsaved.isExclusive ? null : environment.lookUps.stat(name, unsaved);
+        if (object != null && !object.isSurelyMissing()) {
+            environment.effects.perform(new Effect.Delete(name, new Condition.Always()));
+        } else if (unsaved == null) {
+            throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
+        }
+        unlinkFilesAt(name, object == null ? null : object.ifPermitted());
+        keepParentOf(name);
+    }
+
+    @Override
+    public void makeFolder(String name) {
+        Errno.require(isKey(name) && environment.inodes.unsavedAt(name) == null, Errno.EXISTS);
+        Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
+        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
+        Errno.require(environment.effects.mutate(0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
+        environment.descriptors.revalidateWritableFiles();
+    }
+
+    @Override
+    public void removeFolder(String name) {
+        if (!isKey(name)) {
+            throw new Errno.Raised(isFolder(name) ? Errno.BUSY : Errno.NO_ENTRY);
+        }
+        FolderStatus folder = environment.lookUps.folder(name);
+        Errno.require(!folder.hasEntries() && localNamesIn(name).isEmpty(), Errno.NOT_EMPTY);
+        if (folder.markerVersion() > 0) {
+            var delete = new Effect.Delete(name + "/", new Condition.IfVersion(folder.markerVersion()));
+            Errno.require(environment.effects.perform(delete) instanceof Answer.Written, Errno.NO_ENTRY);
+        } else if (!emptiedFolders.contains(name)) {
+            // One that exists with neither a marker nor entries is a grant of the function's.
+            Errno.require(!folder.exists(), Errno.BUSY);
+            throw new Errno.Raised(stat(name).isPresent() ? Errno.NOT_DIRECTORY : Errno.NO_ENTRY);
+        }
+        emptiedFolders.remove(name);
+        keepParentOf(name);
+    }
+
+    /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */
+    @Override
+    public void rename(String name, Namespace.Location target) {
+        Inode unsaved = environment.inodes.unsavedAt(name);
+        if (unsaved != null && unsaved.dependsOnStoredVersion()) {
+            // Only saving it under its old name joins its changes to the stored version, or finds that they conflict.
+            environment.writeBehind.saveNow(unsaved);
+        }
+        environment.writeBehind.beforeEffect(unsaved);
+        Answer.Found old = null;
+        if (unsaved == null) {
+            old = requireObject(name);
+        } else if (!unsaved.isExclusive) {
+            old = environment.lookUps.stat(name, unsaved).ifPermitted();
+        }
+        Errno.require(target.fileSystem().equals(this), Errno.CROSS_DEVICE);
+        Errno.require(!target.mustBeFolder(), Errno.NOT_DIRECTORY);
+        Errno.require(isKey(target.name()), Errno.IS_DIRECTORY);
+        if (!name.equals(target.name())) {
+            move(name, unsaved, old, target.name());
+        }
+    }
+
+    /** Moves a scratch file here. */
+    void adopt(Inode scratchFile, String key) {
+        Errno.require(isKey(key), Errno.IS_DIRECTORY);
+        environment.writeBehind.beforeEffect(null);
+        pinFilesAt(key);
+        environment.inodes.requireRoomInStore(scratchFile.draftBytes());
+        place(scratchFile, key, null);
+    }
+
+    /** The names in a folder that the store may not know of. Those of folders end with a slash. */
+    List<String> localNamesIn(String folder) {
+        String prefix = folder + "/";
+        var names = new LinkedHashSet<String>();
+        environment.inodes.stored().stream()
+                .filter(inode -> inode.hasUnsavedChanges() && inode.name.startsWith(prefix))
+                .forEach(inode -> names.add(Directory.firstNameAfter(prefix, inode.name)));
+        emptiedFolders.stream()
+                .filter(emptied -> emptied.startsWith(prefix))
+                .forEach(emptied -> names.add(Directory.firstNameAfter(prefix, emptied + "/")));
+        return List.copyOf(names);
+    }
+
+    /** Before the key is deleted or replaced without a look-up. */
+    void pinFilesAt(String key) {
+        environment.inodes.storedAt(key).forEach(inode -> inode.keepCurrentVersion(environment));
+    }
+
+    /** The key has been deleted or replaced. Descriptors that are open on it keep what they had. */
+    void unlinkFilesAt(String key, Answer.@Nullable Found last) {
+        environment.inodes.storedAt(key).forEach(inode -> environment.inodes.unlink(inode, last));
+    }
+
+    private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {
+        pinFilesAt(newKey);
+        Pin oldObject = old == null ? null : new Pin(name, old.version(), old.size());
+        place(unsaved != null ? unsaved : load(name, Objects.requireNonNull(old)), newKey, oldObject);
+        unlinkFilesAt(name, old);
+        keepParentOf(name);
+    }
+
+    private Answer.Found requireObject(String name) {
+        ObjectStatus object = isKey(name) ? environment.lookUps.open(name, null) : null;
+        Errno.require((object != null && object.ifPermitted() != null) || !isFolder(name), Errno.CROSS_DEVICE);
+        return Optional.ofNullable(object)
+                .map(ObjectStatus::orFail)
+                .orElseThrow(() -> new Errno.Raised(Errno.NO_ENTRY));
+    }
+
+    private Inode load(String key, Answer.Found found) {
+        environment.inodes.requireRoomInStore(found.size());
+        Answer.Bytes contents = found.size() == 0
+                ? new Answer.Bytes(MemorySegment.NULL)
+                : environment.effects.read(new Pin(key, found.version(), found.size()).read(0, found.size()));
+        Inode inode = openVersion(key, found);
+        inode.load(contents);
+        return inode;
+    }
+
+    private void place(Inode inode, String key, @Nullable Pin oldObject) {
+        unlinkFilesAt(key, null);
+        environment.inodes.renameIntoStore(inode, key);
+        environment.writeBehind.makeDueAfterRename(inode, oldObject);
+    }
+
+    /** Modes "w" and "a" do not depend on what is there, so opening in them is no effect. */
+    private Inode openWithoutLooking(String key, OpenMode mode) {
+        List<Inode> open = environment.inodes.storedAt(key);
+        return open.isEmpty() ? create(key, Change.APPENDED, mode) : open.getLast();
+    }
+
+    /** Null if it is a folder. */
+    private @Nullable Inode lookUpAndOpen(String key, OpenMode mode) {
+        if (mode.exclusive()) {
+            Errno.require(environment.lookUps.stat(key, null).ifPermitted() == null, Errno.EXISTS);
+            return create(key, Change.CREATED, mode);
+        }
+        ObjectStatus object =
+                mode.truncate() ? environment.lookUps.stat(key, null) : environment.lookUps.open(key, null);
+        if (object.ifPermitted() == null && !mode.create() && isFolder(key)) {
+            return null;
+        }
+        Answer.Found found = object.orFail();
+        Errno.require(found != null || mode.create(), Errno.NO_ENTRY);
+        return found == null ? create(key, Change.CREATED, mode) : openVersion(key, found);
+    }
+
+    private Inode openVersion(String key, Answer.Found found) {
+        Inode inode = environment.inodes.storedAt(key).stream()
+                .filter(open -> open.canStandFor(found.version()))
+                .findFirst()
+                .orElseGet(() -> environment.inodes.add(
+                        InodeState.newBuilder().setName(key).build()));
+        inode.pinTo(found);
+        return inode;
+    }
+
+    private Inode create(String key, Change change, OpenMode mode) {
+        environment.writeBehind.requireMayWrite();
+        var now = environment.entropy.stamp();
+        return environment.inodes.add(InodeState.newBuilder()
+                .setName(key)
+                .setChange(change)
+                .setExclusive(mode.exclusive())
+                .setPinned(change == Change.CREATED)
+                .setModified(now)
+                .setAccessed(now)
+                .build());
+    }
+
+    private Optional<FileStatus> asFolder(String name) {
+        return isFolder(name)
+                ? Optional.of(FileStatus.withoutContents(name, FileStatus.TYPE_DIRECTORY))
+                : Optional.empty();
+    }
+
+    private boolean isFolder(String name) {
+        if (!isKey(name)) {
+            return name.isEmpty() || environment.lookUps.isBucket(name);
+        }
+        return emptiedFolders.contains(name)
+                || !localNamesIn(name).isEmpty()
+                || environment.lookUps.folder(name).exists();
+    }
+
+    private void keepParentOf(String name) {
+        String parent = name.substring(0, name.lastIndexOf('/'));
+        if (isKey(parent)) {
+            emptiedFolders.addLast(parent);
+        }
+        if (emptiedFolders.size() > MAX_EMPTIED_FOLDERS) {
+            emptiedFolders.removeFirst();
+        }
+    }
+
+    /** The root and the buckets can only be folders. */
+    private static boolean isKey(String name) {
+        return name.contains("/");
+    }
+}

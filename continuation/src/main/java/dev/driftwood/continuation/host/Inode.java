@@ -1,0 +1,324 @@
+package dev.driftwood.continuation.host;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.memory.Reservation;
+import dev.driftwood.continuation.wire.FileTime;
+import dev.driftwood.continuation.wire.InodeState;
+import dev.driftwood.continuation.wire.InodeState.Change;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file or a scratch folder, shared by all the descriptors that are open on it. A stored file is a pinned version of an
+ * object and a draft of what has not been saved. Its {@link Change} says what the draft means, and how it is saved. A
+ * scratch file is nothing but its draft.
+ */
+final class Inode {
+    /** Zero unless it is in the scratch folder. A stored file's number follows from its key. */
+    long scratchNumber;
+
+    /** {@code BUCKET/KEY}, or {@code tmp/PATH}. */
+    String name;
+
+    final boolean isFolder;
+
+    /** False once it has been unlinked or replaced. It can then still be read and written, but is never saved. */
+    boolean isLinked;
+
+    /** It was created with {@code O_EXCL}, and the store does not know yet. */
+    boolean isExclusive;
+
+    FileTime modified;
+    FileTime accessed;
+
+    private final Buffer draft;
+    private Change change;
+
+    /** Null if the object must be looked up before it is used. */
+    private @Nullable Pin pin;
+
+    /** The object's size when this file was first pinned, not counting what had been appended here by then. */
+    private long firstSize;
+
+    Inode(InodeState state, Reservation reservation) {
+        scratchNumber = state.getScratchNumber();
+        name = state.getName();
+        isFolder = state.getFolder();
+        isLinked = !state.getUnlinked();
+        isExclusive = state.getExclusive();
+        modified = state.getModified();
+        accessed = state.getAccessed();
+        change = state.getChange();
+        firstSize = state.getFirstSize();
+        pin = state.getPinned() ? new Pin(name, state.getVersion(), state.getSize()) : null;
+        Environment.requireSound(
+                state.getSize() >= 0
+                        && firstSize >= 0
+                        && change != Change.UNRECOGNIZED
+                        && (!isScratch() || change == Change.REPLACED)
+                        && (change != Change.EDITED || pin != null)
+                        && (!isExclusive || (change != Change.NONE && isLinked && !isScratch()))
+                        && (state.getDraft().isEmpty() || isWhole() || change == Change.APPENDED),
+                "a file");
+        draft = new Buffer(reservation, state.getDraft());
+    }
+
+    InodeState toWire() {
+        var state = InodeState.newBuilder()
+                .setScratchNumber(scratchNumber)
+                .setName(name)
+                .setFolder(isFolder)
+                .setUnlinked(!isLinked)
+                .setExclusive(isExclusive)
+                .setModified(modified)
+                .setAccessed(accessed)
+                .setChange(change)
+                .setFirstSize(firstSize)
+                .setDraft(draft.copy());
+        if (pin != null) {
+            state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
+        }
+        return state.build();
+    }
+
+    boolean isScratch() {
+        return scratchNumber != 0;
+    }
+
+    boolean hasUnsavedChanges() {
+        return change != Change.NONE && isLinked && !isScratch();
+    }
+
+    /** Whether the draft is all of the file. */
+    boolean isWhole() {
+        return change == Change.EDITED || change == Change.REPLACED;
+    }
+
+    /** Whether saving it depends on what the store holds. */
+    boolean dependsOnStoredVersion() {
+        return change != Change.REPLACED && !isExclusive;
+    }
+
+    /** Whether it reads this version, or would look up the latest when it is next used. */
+    boolean canStandFor(long version) {
+        return pin == null || pin.version() == version;
+    }
+
+    /** Whether it was opened for appending, and nobody has needed to know what it is appended to. */
+    boolean isAppendingBlindly() {
+        return pin == null && change == Change.APPENDED;
+    }
+
+    /** Where the bytes that were appended blindly begin. */
+    long startOfBlindAppends(Environment environment) {
+        keepCurrentVersion(environment);
+        return firstSize;
+    }
+
+    /** Looks the object up, if that has been put off. It must be done before the object is replaced or deleted. */
+    void keepCurrentVersion(Environment environment) {
+        if (!isWhole()) {
+            pin(environment);
+        }
+    }
+
+    int draftBytes() {
+        return draft.size();
+    }
+
+    long size(Environment environment) {
+        return (isWhole() ? 0 : pin(environment).size()) + draft.size();
+    }
+
+    /** The bytes, fewer only at the end. Copy them before the next call. */
+    Answer.Bytes read(Environment environment, long offset, long length) {
+        long draftStart = isWhole() ? 0 : pin(environment).size();
+        long from = Math.clamp(offset - draftStart, 0, draft.size());
+        long storedBytes = Math.clamp(draftStart - offset, 0, length);
+        MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
+        if (storedBytes == 0) {
+            return new Answer.Bytes(drafted);
+        }
+        environment.writeBehind.beforeRead();
+        Answer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
+        return drafted.byteSize() == 0 ? stored : stored.followedBy(drafted);
+    }
+
+    void write(Environment environment, long offset, List<MemorySegment> pieces, long length) {
+        long end = offset + length;
+        beginEditing(environment, Long.MAX_VALUE, end < 0 ? Long.MAX_VALUE : end);
+        put(environment, offset, pieces);
+    }
+
+    /** Appends are saved as appends, so those of different invocations never overwrite one another. */
+    void append(Environment environment, List<MemorySegment> pieces, long length) {
+        if (isWhole() || isExclusive) {
+            write(environment, draft.size(), pieces, length);
+            return;
+        }
+        environment.writeBehind.beforeChanging(this);
+        if (!isAppendingBlindly()) {
+            pin(environment);
+        }
+        environment.inodes.requireRoom(this, draft.size() + length);
+        change = Change.APPENDED;
+        put(environment, draft.size(), pieces);
+    }
+
+    void resize(Environment environment, long size) {
+        beginEditing(environment, size, size);
+        draft.resize(size);
+        modified = environment.entropy.stamp();
+    }
+
+    /** As {@code O_TRUNC} does. What it will hold then depends on no earlier version. */
+    void replace(Environment environment) {
+        if (isAppendingBlindly() && draft.size() > 0) {
+            pin(environment);
+        }
+        draft.free();
+        change = Change.REPLACED;
+        modified = environment.entropy.stamp();
+    }
+
+    /** Makes the draft these bytes, which are all of the version that it reads. */
+    void load(Answer.Bytes stored) {
+        assert change == Change.NONE : "loading would overwrite unsaved changes";
+        draft.resize(stored.length());
+        stored.copyTo(draft.contents());
+        change = Change.EDITED;
+    }
+
+    /** The draft must be all that it holds. */
+    void moveToStore(String key) {
+        scratchNumber = 0;
+        name = key;
+        change = Change.REPLACED;
+        isExclusive = false;
+        pin = null;
+    }
+
+    /** Unless it has been written, its next use looks the object up again. */
+    void revalidate() {
+        if (isLinked && !isExclusive && (change == Change.NONE || change == Change.CREATED)) {
+            pin = null;
+        }
+    }
+
+    void pinTo(Answer.Found found) {
+        setPin(new Pin(name, found.version(), found.size()));
+        if (change == Change.NONE || change == Change.CREATED) {
+            change = Change.NONE;
+            modified = FileTime.newBuilder()
+                    .setNanos(found.modifiedMillis() * 1_000_000)
+                    .build();
+            accessed = modified;
+        }
+    }
+
+    /** Its key is about to be deleted, so a file that has not looked it up yet must remember what was there. */
+    void unlink(Answer.@Nullable Found last) {
+        if (pin == null && !isWhole()) {
+            setPin(last == null ? Pin.none(name) : new Pin(name, last.version(), last.size()));
+        }
+        isLinked = false;
+        isExclusive = false;
+    }
+
+    /** The function has written this key, through this file or any other way. Unsaved changes are kept. */
+    void repin(Pin written) {
+        setPin(written);
+        change = change == Change.CREATED && !isExclusive ? Change.NONE : change;
+    }
+
+    /** The effect that saves it. Building it copies the draft. It is unseen if nothing will be pinned to its result. */
+    Effect.Mutation mutation(boolean isUnseen) {
+        ByteString bytes = draft.copy();
+        if (isExclusive || change == Change.CREATED) {
+            return new Effect.Write(name, bytes, new Condition.IfAbsent());
+        }
+        return switch (change) {
+            case APPENDED -> new Effect.Append(name, bytes);
+            case EDITED ->
+                new Effect.Write(name, bytes, Objects.requireNonNull(pin).isCurrent());
+            default -> new Effect.Write(name, bytes, new Condition.Always(), Optional.empty(), isUnseen);
+        };
+    }
+
+    /** Whether all that it asks of the store is that the object exists, whoever made it. */
+    boolean onlyNeedsToExist() {
+        return change == Change.CREATED && !isExclusive;
+    }
+
+    void saved(Answer.Written written) {
+        if (isAppendingBlindly()) {
+            firstSize = Math.max(0, written.size() - draft.size());
+        }
+        forgetChanges();
+    }
+
+    /** Drops the draft, which has been saved or is not wanted. */
+    void forgetChanges() {
+        draft.free();
+        change = Change.NONE;
+        isExclusive = false;
+        pin = null;
+    }
+
+    private void setPin(Pin known) {
+        if (isAppendingBlindly()) {
+            firstSize = known.size();
+        }
+        pin = known;
+    }
+
+    private Pin pin(Environment environment) {
+        if (pin == null) {
+            // A function that may only append cannot learn what is there, and sees just what it has added.
+            Answer.Found found = environment.lookUps.open(name, this).ifPermitted();
+            if (found != null) {
+                pinTo(found);
+            }
+        }
+        if (pin == null) {
+            pin = Pin.none(name);
+        }
+        return pin;
+    }
+
+    /** Fetches as much of the stored version as is kept, and checks that the draft may then reach the given size. */
+    private void beginEditing(Environment environment, long keptBytes, long leastSize) {
+        environment.writeBehind.beforeChanging(this);
+        if (isWhole()) {
+            environment.inodes.requireRoom(this, Math.max(draft.size(), leastSize));
+            return;
+        }
+        Pin base = pin(environment);
+        long storedBytes = Math.min(base.size(), keptBytes);
+        environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));
+        if (storedBytes > 0) {
+            environment.writeBehind.beforeRead();
+            Answer.Bytes stored = environment.effects.read(base.read(0, storedBytes));
+            int appendedBytes = draft.size();
+            draft.resize(storedBytes + appendedBytes);
+            MemorySegment.copy(draft.contents(), 0, draft.contents(), storedBytes, appendedBytes);
+            stored.copyTo(draft.contents());
+        }
+        change = Change.EDITED;
+    }
+
+    private void put(Environment environment, long offset, List<MemorySegment> pieces) {
+        long at = offset;
+        for (MemorySegment piece : pieces) {
+            draft.write(at, piece);
+            at += piece.byteSize();
+        }
+        modified = environment.entropy.stamp();
+    }
+}

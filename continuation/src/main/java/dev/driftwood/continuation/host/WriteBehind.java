@@ -1,0 +1,191 @@
+package dev.driftwood.continuation.host;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.Interruption.Failure;
+import dev.driftwood.continuation.wire.WriteBehindState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when files are saved. Closing or syncing a file makes it <em>due</em>, and it is saved just before the
+ * function's next effect, or before its outcome. So a file that is renamed straight away is written only once, under its
+ * final name.
+ *
+ * <p>Nobody can observe the delay. A function reaches the world only through its effects and its outcome, and the save
+ * comes before the next of those. At most one file is due, and it cannot change while it is, so saves keep their order.
+ *
+ * <p>Creating a file with {@code O_EXCL} is delayed in the same way. Programs use that as a lock, so the object is
+ * created before any later look-up or write, whether or not the file has been closed. Only reads of versions that are
+ * already pinned may pass it. If another invocation has created the object meanwhile, this one fails, and has then done
+ * nothing under a lock that it never held.
+ *
+ * <p>A flush suspends the host call that needed it before that call has changed anything. When the call is repeated, the
+ * flush is {@linkplain #continueFlush continued} first, and the call then starts afresh.
+ */
+final class WriteBehind {
+    private final Environment environment;
+
+    private @Nullable Inode due;
+
+    /** The object that the due file was renamed from. It is deleted once the file has been saved. */
+    private @Nullable Pin renamedFrom;
+
+    private boolean flushing;
+
+    WriteBehind(Environment environment, WriteBehindState state) {
+        this.environment = environment;
+        due = state.hasDue() ? environment.inodes.atIndex(state.getDue()) : null;
+        renamedFrom = state.hasRenamedFrom() ? new Pin(state.getRenamedFrom(), state.getRenamedVersion(), 0) : null;
+        flushing = state.getFlushing();
+        Environment.requireSound(due == null || due.hasUnsavedChanges(), "the file that is due");
+    }
+
+    WriteBehindState toWire() {
+        var state = WriteBehindState.newBuilder().setFlushing(flushing);
+        if (due != null) {
+            state.setDue(environment.inodes.indexOf(due));
+        }
+        if (renamedFrom != null) {
+            state.setRenamedFrom(renamedFrom.key()).setRenamedVersion(renamedFrom.version());
+        }
+        return state.build();
+    }
+
+    boolean isDue(Inode inode) {
+        return inode.equals(due);
+    }
+
+    void makeDue(Inode inode) {
+        if (inode.hasUnsavedChanges() && !isDue(inode)) {
+            requireMayWrite();
+            beforeRead();
+            due = inode;
+        }
+    }
+
+    /** The caller has flushed everything else. The old key is deleted only if it still has that version. */
+    void makeDueAfterRename(Inode inode, @Nullable Pin oldObject) {
+        assert (due == null || isDue(inode)) && renamedFrom == null : "a rename overtook another file's save";
+        requireMayWrite();
+        due = inode;
+        renamedFrom = oldObject;
+    }
+
+    /** Always suspends the call, like any flush. */
+    void saveNow(Inode inode) {
+        makeDue(inode);
+        flush();
+    }
+
+    void cancel(Inode inode) {
+        due = isDue(inode) ? null : due;
+    }
+
+    void beforeChanging(Inode inode) {
+        if (!inode.isScratch()) {
+            requireMayWrite();
+        }
+        if (isDue(inode)) {
+            flush();
+        }
+    }
+
+    /** Before reading a version that is already pinned. */
+    void beforeRead() {
+        if (due != null || renamedFrom != null) {
+            flush();
+        }
+    }
+
+    /** Before any other effect. One that concerns a file need not wait for that file itself. */
+    void beforeEffect(@Nullable Inode concerned) {
+        if (renamedFrom != null || pending().stream().anyMatch(inode -> !inode.equals(concerned))) {
+            flush();
+        }
+    }
+
+    /** Every host call begins with this. */
+    void continueFlush() {
+        if (!flushing) {
+            return;
+        }
+        try {
+            pending().forEach(inode -> save(inode, !environment.descriptors.hasOpen(inode)));
+            deleteRenamed();
+        } catch (Failure failure) {
+            due = null;
+            renamedFrom = null;
+            flushing = false;
+            throw failure;
+        }
+        flushing = false;
+    }
+
+    /** Saves the files that were left open, as the end of a process would. */
+    void saveEverything() {
+        beforeEffect(null);
+        environment.inodes.stored().stream().filter(Inode::hasUnsavedChanges).forEach(inode -> save(inode, true));
+    }
+
+    /** In the order of saving: locks come before the data that they protect. */
+    private List<Inode> pending() {
+        List<Inode> stored = environment.inodes.stored();
+        return stored.isEmpty()
+                ? stored
+                : Stream.concat(
+                                stored.stream().filter(inode -> inode.isExclusive && !isDue(inode)),
+                                Stream.ofNullable(due))
+                        .toList();
+    }
+
+    /** A task of a fork never saves anything, so it must fail at once and not go on as if it had. */
+    void requireMayWrite() {
+        environment.effects.requireWritable(0);
+    }
+
+    private void flush() {
+        environment.lookUps.forget();
+        flushing = true;
+        continueFlush();
+    }
+
+    private void save(Inode inode, boolean isItsLastUse) {
+        boolean isUnseen = isItsLastUse
+                && environment.inodes.storedAt(inode.name).size() == 1
+                && !environment.descriptors.hasObjectOpen(inode.name);
+        Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen));
+        boolean wasLock = inode.isExclusive;
+        if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
+            throw conflict(inode.name, wasLock ? "created" : "changed");
+        }
+        cancel(inode);
+        if (answer instanceof Answer.Written written) {
+            inode.saved(written);
+            if (wasLock) {
+                environment.descriptors.revalidateWritableFiles();
+            }
+            environment.repin(inode.name, written);
+        } else {
+            inode.forgetChanges();
+        }
+        environment.inodes.dropIfUnused(inode);
+    }
+
+    private void deleteRenamed() {
+        Pin old = renamedFrom;
+        if (old != null) {
+            if (environment.effects.perform(new Effect.Delete(old.key(), old.isCurrent()))
+                    instanceof Answer.ConditionFailed) {
+                throw conflict(old.key(), "changed");
+            }
+            renamedFrom = null;
+        }
+    }
+
+    private static Failure conflict(String key, String verb) {
+        return new Failure(Failed.CONFLICT, key + " was " + verb + " by someone else meanwhile");
+    }
+}

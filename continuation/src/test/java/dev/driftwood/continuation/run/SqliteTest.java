@@ -1,0 +1,78 @@
+package dev.driftwood.continuation.run;
+
+import static dev.driftwood.continuation.run.Runs.stdout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Guests;
+import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.local.LocalRunner.Result;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Debian's SQLite, unchanged, on the JVM engine. Its virtual machine is one function, which has to be split. */
+class SqliteTest {
+    private static final String DATABASE = "/data/app/main.db";
+
+    private static LoadedFunction sqlite;
+
+    private final LocalObjects objects = new LocalObjects();
+
+    @BeforeAll
+    static void load() throws Exception {
+        var runtime = new FunctionRuntime();
+        sqlite = runtime.load(runtime.prepare(Files.readAllBytes(Guests.HOME.resolve("build/examples/sql.wasm"))));
+    }
+
+    @Test
+    void twelveConcurrentIncrementsLoseNoUpdate() {
+        stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
+
+        for (int round = 1; round <= 4; round++) {
+            List<Outcome> outcomes = Runs.interleaved(
+                    sqlite, inputs(DATABASE, "update t set n = n + 1"), 12, objects, new Random(round));
+
+            assertThat(outcomes).containsOnly(new Outcome.Succeeded("", ""));
+            assertThat(stdout(run(DATABASE, "select n from t; pragma integrity_check")))
+                    .isEqualTo(12 * round + "\nok\n");
+        }
+    }
+
+    @Test
+    void twelveThatCreateTheDatabaseAtOnceAllKeepTheirRows() {
+        String sql = "create table if not exists t(n); insert into t values (1)";
+
+        assertThat(Runs.interleaved(sqlite, inputs(DATABASE, sql), 12, objects, new Random(1)))
+                .containsOnly(new Outcome.Succeeded("", ""));
+        assertThat(stdout(run(DATABASE, "select count(*) from t"))).isEqualTo("12\n");
+    }
+
+    @Test
+    void itSortsInScratchFilesAndReadsASnapshotWithoutWriting() {
+        stdout(run(DATABASE, """
+                create table t as with recursive s(n) as (select 1 union all select n + 1 from s where n < 20000)
+                  select n, printf('%0100d', n * 7919 % 20000) as text from s;
+                pragma cache_size = 10; create index by_text on t(text); pragma cache_size = 2000; vacuum"""));
+
+        Result query = run("file:" + DATABASE + "?immutable=1", "select count(*), sum(n) from t where text >= '0'");
+
+        assertThat(stdout(query)).isEqualTo("20000|200010000\n");
+        assertThat(query.effects()).noneMatch(Effect.Mutation.class::isInstance);
+    }
+
+    private Result run(String database, String sql) {
+        return LocalRunner.moving(sqlite, objects).run(inputs(database, sql), Limits.DEFAULT);
+    }
+
+    private static Inputs inputs(String database, String sql) {
+        return Runs.inputs("{\"argv\": [\"sql\", \"%s\", \"%s\"]}".formatted(database, sql.replace('\n', ' ')));
+    }
+}

@@ -1,0 +1,281 @@
+/* One case for each thing that docs/functions.md says of files and of WASI's calls: files CASE. It aborts if one is untrue. */
+#include <dirent.h>
+#include <driftwood.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <wasi/api.h>
+
+#define CHECK(truth) ((truth) ? (void)0 : (fprintf(stderr, "line %d: %s (%s)\n", __LINE__, #truth, strerror(errno)), exit(1)))
+#define FAILS(call, error) CHECK((errno = 0, (long)(call)) == -1 && errno == (error))
+#define RETURNS(call, error) CHECK((call) == __WASI_ERRNO_##error)
+
+enum { ROOT = 3, NOT_OPEN = 99 };
+
+static struct stat facts;
+
+static void put(const char *path, const char *text) {
+  FILE *file = fopen(path, "w");
+  CHECK(file && fputs(text, file) >= 0 && fflush(file) == 0 && fsync(fileno(file)) == 0 && fclose(file) == 0);
+}
+
+static const char *get(const char *path) {
+  static char text[100];
+  FILE *file = fopen(path, "r");
+  CHECK(file);
+  text[fread(text, 1, sizeof text - 1, file)] = 0;
+  fclose(file);
+  return text;
+}
+
+static void list(const char *path) {
+  struct dirent **entries;
+  int count = scandir(path, &entries, NULL, alphasort);
+  CHECK(count >= 2);
+  for (int i = 2; i < count; i++) printf("%s ", entries[i]->d_name);
+}
+
+static void append_and_truncate(void) {
+  int file = open("/b/out", O_WRONLY | O_CREAT | O_TRUNC | O_APPEND);
+  CHECK(write(file, "one", 3) == 3 && lseek(file, 0, SEEK_SET) == 0 && write(file, "two", 3) == 3);
+  CHECK(fcntl(file, F_GETFL) & O_APPEND);
+}
+
+static void unlink_while_open(void) {
+  int made = open("/b/out", O_RDWR | O_CREAT | O_TRUNC), edited = open("/b/one", O_RDWR);
+  CHECK(unlink("/b/out") == 0 && unlink("/b/one") == 0);
+  char back[4];
+  CHECK(write(made, "data", 4) == 4 && pread(made, back, 4, 0) == 4 && write(edited, "data", 4) == 4 && close(made) == 0);
+  FAILS(unlink("/b/out"), ENOENT);
+}
+
+static void rename_temporary(void) {
+  put("/b/out.part", "first");
+  CHECK(rename("/b/out.part", "/b/out") == 0);
+  int file = open("/b/.unique", O_WRONLY | O_CREAT | O_EXCL);
+  CHECK(write(file, "second", 6) == 6 && close(file) == 0 && rename("/b/.unique", "/b/second") == 0);
+  put("third", "third");
+  CHECK(rename("/tmp/third", "/b/third") == 0);
+}
+
+static void fail_after_closing(void) {
+  fputs("never saved", fopen("/b/open", "w"));
+  put("/b/out", "saved");
+  abort();
+}
+
+/* Saving the closed file pauses the next call before it has looked at the view. */
+static void write_view_after_closing(void) {
+  dw_view view = dw_map(dw_open("b/one"), 0, 1 << 20);
+  put("/b/first", "first");
+  dw_write("b/out", view.bytes, view.length);
+}
+
+static dw_bytes write_in_task(size_t index, void *path) {
+  (void)index;
+  CHECK(strcmp(get("/b/out"), "parent") == 0 && strcmp(get("note"), "parent") == 0);
+  put(path, "task");
+  return (dw_bytes){"", 0};
+}
+
+static void fork_after_closing(void) {
+  put("note", "parent"), put("/b/out", "parent");
+  dw_fork(2, write_in_task, "note");
+  CHECK(strcmp(get("note"), "parent") == 0);
+  dw_fork(2, write_in_task, "/b/from-task");
+}
+
+static void scratch(void) {
+  char folder[20];
+  CHECK(strcmp(getcwd(folder, sizeof folder), "/tmp") == 0 && strcmp(getenv("PWD"), "/tmp") == 0);
+  FAILS(stat("/tmp/note", &facts), ENOENT);
+  CHECK(mkdir("b", 0777) == 0);
+  put("note", "private"), put("b/one", "not the object");
+  CHECK(stat("/b/one", &facts) == 0 && facts.st_size == 1500000 && stat("/tmp/../b/one/../two", &facts) == 0);
+  CHECK(strcmp(get("/tmp/note"), "private") == 0);
+  struct timespec times[] = {{100, 1}, {200, 2}};
+  CHECK(utimensat(AT_FDCWD, "note", times, 0) == 0 && stat("note", &facts) == 0);
+  CHECK(facts.st_atim.tv_sec == 100 && facts.st_mtim.tv_sec == 200 && facts.st_mtim.tv_nsec == 2);
+  FAILS(utimensat(AT_FDCWD, "/b/one", times, 0), ENOTSUP);
+  FAILS(rename("/b/one", "/tmp/one"), EXDEV);
+  list("/");
+}
+
+/* A program that was not built by `driftwood build` believes that it works in the root. */
+static void scratch_from_the_root(void) {
+  CHECK(chdir("/") == 0 && mkdir("work", 0777) == 0);
+  FAILS(mkdir("b", 0777), EEXIST);
+  put("note", "private"), put("work/deep", "also private"), put("b/out", "stored");
+  CHECK(strcmp(get("/tmp/note"), "private") == 0 && strcmp(get("/tmp/work/deep"), "also private") == 0);
+  list(".");
+}
+
+static void fill_scratch(void) {
+  static char block[1 << 20];
+  int file = open("large", O_WRONLY | O_CREAT), blocks = 0;
+  while (write(file, block, sizeof block) > 0) blocks++;
+  CHECK(errno == ENOSPC && unlink("large") == 0 && close(file) == 0);
+  int files = 0;
+  for (char name[20]; sprintf(name, "%d", files), mkdir(name, 0777) == 0;) files++;
+  CHECK(errno == ENOSPC);
+  printf("%d MiB, %d entries", blocks, files);
+}
+
+static void prefixes(void) {
+  put("/b/tree/deep/leaf", "x");
+  CHECK(stat("/b/tree", &facts) == 0 && S_ISDIR(facts.st_mode) && stat("/b/tree/deep/..", &facts) == 0);
+  FAILS(stat("/b/tre", &facts), ENOENT);
+  FAILS(stat("/no-such-bucket", &facts), ENOENT);
+  FAILS(stat("/b/one/", &facts), ENOTDIR);
+  FAILS(mkdir("/b/tree", 0777), EEXIST);
+  FAILS(mkdir("/b/one", 0777), EEXIST);
+  FAILS(rmdir("/b/tree"), ENOTEMPTY);
+  FAILS(rmdir("/b/one"), ENOTDIR);
+  FAILS(rmdir("/b"), EBUSY);
+  FAILS(unlink("/b/tree"), EISDIR);
+  FAILS(rename("/b/tree", "/b/other"), EXDEV);
+  FAILS(open("/b/one", O_RDONLY | O_DIRECTORY), ENOTDIR);
+  FAILS(open("/b/tree", O_WRONLY), EISDIR);
+  CHECK(unlink("/b/tree/deep/leaf") == 0 && rmdir("/b/tree/deep") == 0 && rmdir("/b/tree") == 0);
+  FAILS(rmdir("/b/tree"), ENOENT);
+}
+
+static void inputs(void) {
+  char line[20];
+  while (fgets(line, sizeof line, stdin)) printf("<%s>", line);
+  CHECK(stat("/b/one", &facts) == 0 && !getenv("HOME"));
+  printf("%s", getenv("GREETING"));
+}
+
+/* Prints a line for each path: the names in a folder, or the time of a file. */
+static void look_around(char **paths) {
+  for (; *paths; paths++) {
+    if (stat(*paths, &facts) != 0) printf("missing");
+    else if (S_ISDIR(facts.st_mode)) list(*paths);
+    else printf("%lld", (long long)facts.st_mtim.tv_sec);
+    putchar('\n');
+  }
+}
+
+static void increment(void) {
+  char text[20];
+  sprintf(text, "%d", atoi(get("/counters/n")) + 1);
+  put("/counters/n", text);
+}
+
+static void lock_by_folder(void) {
+  while (mkdir("/counters/lock", 0777) != 0) CHECK(errno == EEXIST);
+  increment();
+  CHECK(rmdir("/counters/lock") == 0);
+}
+
+static void lock_by_file(void) {
+  while (open("/counters/lock", O_WRONLY | O_CREAT | O_EXCL) < 0) CHECK(errno == EEXIST);
+  increment();
+  CHECK(unlink("/counters/lock") == 0);
+}
+
+static void edit_in_place(void) {
+  FILE *file = fopen("/counters/n", "r+");
+  int n;
+  CHECK(fscanf(file, "%d", &n) == 1);
+  rewind(file), fprintf(file, "%d", n + 1), fclose(file);
+}
+
+static void calls_on_descriptors(void) {
+  int file = open("/tmp/file", O_RDWR | O_CREAT), reader = open("/tmp/file", O_RDONLY), folder = open("/tmp", O_RDONLY);
+  __wasi_filesize_t position;
+  __wasi_fdstat_t status;
+  __wasi_prestat_t preopened;
+  __wasi_size_t size;
+  __wasi_fd_t accepted;
+  uint8_t bytes[64];
+  RETURNS(__wasi_fd_advise(file, 0, 0, __WASI_ADVICE_SEQUENTIAL), SUCCESS);
+  RETURNS(__wasi_fd_advise(file, 0, 0, 6), INVAL);
+  RETURNS(__wasi_fd_advise(NOT_OPEN, 0, 0, 0), BADF);
+  RETURNS(__wasi_fd_allocate(file, 5, 10), SUCCESS);
+  RETURNS(__wasi_fd_allocate(file, 0, 3), SUCCESS);
+  CHECK(fstat(reader, &facts) == 0 && facts.st_size == 15);
+  RETURNS(__wasi_fd_allocate(reader, 0, 30), BADF);
+  RETURNS(__wasi_fd_filestat_set_size(reader, 0), INVAL);
+  RETURNS(__wasi_fd_fdstat_set_flags(file, __WASI_FDFLAGS_APPEND | __WASI_FDFLAGS_NONBLOCK), SUCCESS);
+  CHECK(__wasi_fd_fdstat_get(file, &status) == 0 && status.fs_flags == (__WASI_FDFLAGS_APPEND | __WASI_FDFLAGS_NONBLOCK));
+  RETURNS(__wasi_fd_fdstat_set_flags(file, 32), INVAL);
+  RETURNS(__wasi_fd_fdstat_set_rights(file, 0, 0), NOTSUP);
+  RETURNS(__wasi_fd_filestat_set_times(file, 1, 1, __WASI_FSTFLAGS_MTIM | __WASI_FSTFLAGS_MTIM_NOW), INVAL);
+  RETURNS(__wasi_fd_seek(file, -1, __WASI_WHENCE_SET, &position), INVAL);
+  RETURNS(__wasi_fd_seek(file, 0, 3, &position), INVAL);
+  RETURNS(__wasi_fd_tell(STDIN_FILENO, &position), SPIPE);
+  RETURNS(__wasi_fd_sync(folder), SUCCESS);
+  RETURNS(__wasi_fd_sync(STDOUT_FILENO), INVAL);
+  RETURNS(__wasi_fd_readdir(file, bytes, sizeof bytes, 0, &size), NOTDIR);
+  RETURNS(__wasi_fd_prestat_get(folder, &preopened), BADF);
+  RETURNS(__wasi_fd_renumber(file, NOT_OPEN), BADF);
+  RETURNS(__wasi_fd_renumber(file, reader), SUCCESS);
+  RETURNS(__wasi_fd_close(file), BADF);
+  RETURNS(__wasi_sock_shutdown(reader, __WASI_SDFLAGS_RD), NOTSOCK);
+  RETURNS(__wasi_sock_accept(NOT_OPEN, 0, &accepted), BADF);
+  RETURNS(__wasi_fd_close(ROOT), SUCCESS);
+  RETURNS(__wasi_fd_prestat_get(ROOT, &preopened), BADF);
+}
+
+static void calls_on_paths(void) {
+  __wasi_fd_t opened;
+  __wasi_filestat_t status;
+  char target[20];
+  put("/tmp/file", "x");
+  RETURNS(__wasi_path_open(ROOT, 0, "tmp/file", 16, 0, 0, 0, &opened), INVAL);
+  RETURNS(__wasi_path_open(ROOT, 2, "tmp/file", 0, 0, 0, 0, &opened), INVAL);
+  RETURNS(__wasi_path_open(ROOT, 0, "tmp/file", 0, 0, 0, 32, &opened), INVAL);
+  RETURNS(__wasi_path_open(ROOT, 0, "tmp/new", __WASI_OFLAGS_CREAT | __WASI_OFLAGS_DIRECTORY, 0, 0, 0, &opened), INVAL);
+  RETURNS(__wasi_path_open(ROOT, 0, "tmp/file", __WASI_OFLAGS_DIRECTORY, 0, 0, 0, &opened), NOTDIR);
+  RETURNS(__wasi_path_open(ROOT, 0, "", 0, 0, 0, 0, &opened), NOENT);
+  RETURNS(__wasi_path_open(NOT_OPEN, 0, "file", 0, 0, 0, 0, &opened), BADF);
+  RETURNS(__wasi_path_filestat_get(ROOT, 0, "b/\xff", &status), ILSEQ);
+  RETURNS(__wasi_path_filestat_get(ROOT, 0, "tmp/file/", &status), NOTDIR);
+  RETURNS(__wasi_path_unlink_file(ROOT, "tmp/file/"), NOTDIR);
+  FAILS(readlink("/tmp/file", target, sizeof target), EINVAL);
+  FAILS(readlink("/tmp/nothing", target, sizeof target), ENOENT);
+  FAILS(link("/tmp/file", "/tmp/other"), ENOTSUP);
+  FAILS(symlink("/tmp/file", "/tmp/other"), ENOTSUP);
+}
+
+static void calls_on_the_process(void) {
+  __wasi_timestamp_t before, after;
+  RETURNS(__wasi_clock_time_get(__WASI_CLOCKID_PROCESS_CPUTIME_ID, 0, &before), INVAL);
+  RETURNS(__wasi_clock_res_get(9, &before), INVAL);
+  RETURNS(__wasi_clock_time_get(__WASI_CLOCKID_MONOTONIC, 0, &before), SUCCESS);
+  __wasi_subscription_t wanted[] = {
+      {1, {__WASI_EVENTTYPE_CLOCK, {.clock = {__WASI_CLOCKID_MONOTONIC, UINT64_MAX}}}},
+      {2, {__WASI_EVENTTYPE_CLOCK, {.clock = {__WASI_CLOCKID_MONOTONIC, 5000000}}}},
+      {3, {__WASI_EVENTTYPE_FD_WRITE, {.fd_write = {STDOUT_FILENO}}}},
+      {4, {__WASI_EVENTTYPE_FD_READ, {.fd_read = {NOT_OPEN}}}},
+      {5, {7, {.fd_read = {0}}}}};
+  __wasi_event_t events[5];
+  __wasi_size_t count;
+  CHECK(__wasi_poll_oneoff(wanted, events, 2, &count) == 0 && count == 1 && events[0].userdata == 2);
+  CHECK(__wasi_clock_time_get(__WASI_CLOCKID_MONOTONIC, 0, &after) == 0 && after - before >= 5000000);
+  CHECK(__wasi_poll_oneoff(wanted, events, 4, &count) == 0 && count == 2 && events[1].error == __WASI_ERRNO_BADF);
+  RETURNS(__wasi_poll_oneoff(wanted, events, 5, &count), INVAL);
+  RETURNS(__wasi_poll_oneoff(wanted, events, 0, &count), INVAL);
+}
+
+int main(int argc, char **argv) {
+#define CASE(name) {#name, name}
+  static const struct {
+    const char *name;
+    void (*run)(void);
+  } cases[] = {CASE(append_and_truncate), CASE(unlink_while_open), CASE(rename_temporary), CASE(fail_after_closing),
+               CASE(write_view_after_closing), CASE(fork_after_closing),
+               CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
+               CASE(calls_on_paths), CASE(calls_on_the_process)};
+  if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;
+  for (size_t i = 0; argc == 2 && i < sizeof cases / sizeof *cases; i++)
+    if (strcmp(cases[i].name, argv[1]) == 0) return cases[i].run(), 0;
+  return 2;
+}

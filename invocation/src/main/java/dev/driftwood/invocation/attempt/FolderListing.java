@@ -1,0 +1,83 @@
+package dev.driftwood.invocation.attempt;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Answer.Listing.Entry;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.store.object.Bucket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Lists a prefix {@linkplain Effect.List#asFolder as a folder}, showing only what a function's grants let it see: the
+ * objects that it may read, and the buckets and folders that lead to any of its grants. A program can therefore walk from
+ * the root down to its files, and learns nothing of their neighbours.
+ */
+record FolderListing(Grants grants, Supplier<List<Bucket>> buckets, Function<Effect.List, Answer> listKeys) {
+    /** The store's order. */
+    private static final Comparator<String> BY_UTF8 =
+            Comparator.comparing(key -> key.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
+    Answer answer(Effect.List list) {
+        String prefix = list.prefix();
+        NavigableMap<String, Entry> entries = new TreeMap<>(BY_UTF8);
+        foldersWithin(prefix).forEach(folder -> entries.put(folder, new Entry(folder, 0, 0)));
+
+        // Nothing sorts before a bucket's own entry, so asking whether a bucket exists never lists its shards.
+        boolean asksOnlyAboutABucket =
+                isBucket(prefix) && list.limit() == 1 && list.after().isEmpty();
+        if (!prefix.isEmpty() && !asksOnlyAboutABucket) {
+            for (String readable : readablePrefixesWithin(prefix)) {
+                if (listKeys.apply(new Effect.List(readable, list.after(), list.limit()))
+                        instanceof Answer.Listing keys) {
+                    keys.entries().forEach(entry -> entries.put(entry.key(), entry));
+                }
+            }
+        }
+        return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
+                .limit(list.limit())
+                .toList());
+    }
+
+    /** Those that exist whether or not they hold an object. */
+    private Stream<String> foldersWithin(String prefix) {
+        if (prefix.isEmpty() || isBucket(prefix)) {
+            List<String> visible = buckets.get().stream()
+                    .map(Bucket::name)
+                    .filter(grants::reaches)
+                    .map(bucket -> bucket + "/")
+                    .filter(bucket -> bucket.startsWith(prefix))
+                    .toList();
+            return prefix.isEmpty() || visible.isEmpty()
+                    ? visible.stream()
+                    : Stream.concat(visible.stream(), grantedFoldersWithin(prefix));
+        }
+        return grantedFoldersWithin(prefix);
+    }
+
+    private Stream<String> grantedFoldersWithin(String prefix) {
+        return Stream.concat(grants.read().stream(), grants.write().stream())
+                .map(grant -> grant.substring(0, grant.lastIndexOf('/') + 1))
+                .filter(folder -> folder.startsWith(prefix));
+    }
+
+    /** A grant in a deeper folder is left out, since that folder already stands for all that it covers. */
+    private List<String> readablePrefixesWithin(String prefix) {
+        return grants.mayRead(prefix)
+                ? List.of(prefix)
+                : grants.read().stream()
+                        .filter(grant -> grant.startsWith(prefix) && grant.indexOf('/', prefix.length()) < 0)
+                        .toList();
+    }
+
+    private static boolean isBucket(String prefix) {
+        return !prefix.isEmpty() && prefix.indexOf('/') == prefix.length() - 1;
+    }
+}
