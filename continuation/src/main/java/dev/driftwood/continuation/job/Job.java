@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -35,7 +34,7 @@ public final class Job implements AutoCloseable {
     /** About what a process can touch between two measurements. */
     private static final long HEADROOM_BYTES = 32 << 20;
 
-    private final Path folder = Files.createTempDirectory("driftwood-prepare");
+    private final JobFolder folder = new JobFolder();
     private final JobMemory memory;
 
     private final List<JobMemory.Lease> leases = new ArrayList<>();
@@ -50,7 +49,7 @@ public final class Job implements AutoCloseable {
     }
 
     public Path file(String name) {
-        return folder.resolve(name);
+        return folder.path().resolve(name);
     }
 
     public long memoryLimitBytes() {
@@ -100,11 +99,7 @@ public final class Job implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try (var files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(file);
-            }
-        }
+        folder.close();
     }
 
     /** Empty if the processes were killed because their lease could not grow. */

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.continuation.InvalidModuleException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JobTest {
     private static final long MIB = 1 << 20;
@@ -83,6 +87,23 @@ class JobTest {
             assertThatThrownBy(() -> job.run(script(job), Duration.ZERO)).isInstanceOf(JobMemory.Unavailable.class);
             assertThat(job.file("starts")).doesNotExist();
         }
+    }
+
+    @Test
+    void theFolderOfAKilledProcessIsDeletedAndThatOfALiveOneIsNot(@TempDir Path parent) throws Exception {
+        Path abandoned = Files.createDirectory(parent.resolve("driftwood-prepare1"));
+        Path live = Files.createDirectory(parent.resolve("driftwood-prepare2"));
+        Files.createFile(abandoned.resolve("owner.lock"));
+        Files.createFile(abandoned.resolve("part0.c"));
+
+        try (var owner = FileChannel.open(
+                        live.resolve("owner.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = owner.lock()) {
+            JobFolder.deleteAbandoned(parent);
+        }
+
+        assertThat(abandoned).doesNotExist();
+        assertThat(live.resolve("owner.lock")).exists();
     }
 
     private static ProcessBuilder script(Job job) {
