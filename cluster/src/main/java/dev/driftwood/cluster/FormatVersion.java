@@ -24,6 +24,7 @@ public enum FormatVersion {
     V11("620fbbeb9fd3", "The same bytes: the code that notes a member's cluster has moved"),
     V12("020e65393a55", "A module's record says what it was prepared from"),
     V13("cb19744b1d9b", "Starved nodes say so, and the roll call asks who waits for witnesses"),
+    V14("4dbcc72e5430", "Continuations carry inodes and scratch files, and look-ups carry times"),
     ;
 
     private final String fingerprint;
