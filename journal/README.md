@@ -29,6 +29,9 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? | Little. A decoder that skips detail gained far more |
 | [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? | A third and more, until checks were made together and before each loop |
 | [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? | Only each block's average is kept |
+| [86](86-a-jpeg-is-decoded-at-any-number-of-eighths.md) | How is a JPEG fast at every size, without SIMD? | Only the wanted frequencies are kept, laid out so that plain loops transform them |
+| [84](84-colours-are-converted-once-the-picture-is-small.md) | What happens to a colour profile? | The picture is converted to sRGB once it is small |
+| [85](85-one-parser-reads-heic-and-avif-by-tiles.md) | How is a phone's HEIC read, and what do all these formats cost? | Tile by tile, with a parser of our own. The module is five times as large |
 
 ## Invocations, placement and overload
 
