@@ -38,6 +38,9 @@ garbled AVIFs it was 75, and is now 7 to 12.
 The contract puts every format in one function, so `thumbnail` went from 0.8 MB to 4 MB, and the native engine needs about
 four minutes of CPU time to compile it, once for a cluster.
 
+A first `demo`, with nothing cached, took 24 minutes of CPU time, and 6 min 22 s on eight cores that others were using too.
+Five of those minutes went on compiling the seven functions.
+
 | Tried | Result |
 |---|---|
 | libaom's build for real time only | 18% smaller as an archive, but it lacks the mode for still pictures. Not used |

@@ -7,7 +7,9 @@ import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
@@ -152,8 +154,11 @@ public final class PicturesBenchmark implements AutoCloseable {
     private static LoadedFunction load(Engine engine) {
         Path module = Objects.requireNonNull(Checkout.shippedFunctions().get("thumbnail"));
         try {
+            PreparedCache cache = Checkout.preparedCache();
+            var prepared = PreparedModule.parseFrom(cache.prepare(Folders.readBytes(module)));
+            var compiled = prepared.toBuilder().putCompiled(engine.name(), cache.compile(engine, prepared));
             return new FunctionRuntime(engine, WrittenPages.best())
-                    .load(Checkout.preparedCache().prepare(Folders.readBytes(module)));
+                    .load(compiled.build().toByteArray());
         } catch (InvalidModuleException | IOException e) {
             throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
         }
