@@ -40,6 +40,8 @@ static void open_demuxer(container *self, const AVInputFormat *format) {
   self->demuxer = avformat_alloc_context();
   if (self->demuxer == NULL) container_check(self, AVERROR(ENOMEM));
   self->demuxer->pb = self->input;
+  // FFmpeg suspects that PCM in WAV is another codec in disguise, and would spend milliseconds searching it.
+  self->demuxer->max_probe_packets = 1;
   container_check(self, avformat_open_input(&self->demuxer, NULL, format, NULL));
   // These two keep each frame as a packet of its own. The other formats need a parser to find where frames end.
   if (container_is(self, "mov") || container_is(self, "matroska")) self->demuxer->flags |= AVFMT_FLAG_NOPARSE;

@@ -32,7 +32,7 @@ final class IneffectiveOptions {
                     "without a node to certify",
                     List.of("--days")),
             in("chaos grow", "--minutes"),
-            in("bench peers", "--mix", "--probes", "--probe"),
+            in("bench peers", "--probes", "--probe"),
             in("bench parked", "--probes", "--probe", "--measure"),
             in("bench placement", "--placement"),
             in("bench viral", "--reuse"));

@@ -81,8 +81,12 @@ final class BenchOptions {
     @Option(names = "--zipf", paramLabel = "X", description = "The exponent of popularity. Default: 0.9.")
     double zipf = MixSpec.REFERENCE.zipfExponent();
 
-    @Option(names = "--mix", paramLabel = "T,P,A,S", description = "Thumbnails, previews, transcodes and sheets.")
-    String weights = "70,10,10,10";
+    @Option(
+            names = "--mix",
+            paramLabel = "MIX",
+            description = "reference, phones, or the reference's jobs with other weights, as in 70,10,10,10 for"
+                    + " thumbnails, previews, transcodes and sheets. Default: reference.")
+    String mixName = "reference";
 
     @Option(names = "--plain-keys", description = "Do not route the invocations' ids to their outputs.")
     boolean plainKeys;
@@ -108,12 +112,21 @@ final class BenchOptions {
 
     Plan plan() {
         Scale scale = brief ? SHORT : FULL;
-        List<Integer> mix = numbers("--mix", weights, 4);
+        MixSpec mix = namedMix();
         List<Integer> live = numbers("--live-state-kib", liveStateKib, 2);
         long start = System.nanoTime();
         return new Plan(
-                new CorpusSpec(seed, requireNonNullElse(objects, scale.objects()), medianSize.bytes(), sigma),
-                new MixSpec(mix.get(0), mix.get(1), mix.get(2), mix.get(3), zipf, live.get(0), live.get(1)),
+                new CorpusSpec(
+                        seed, requireNonNullElse(objects, scale.objects()), medianSize.bytes(), sigma, mix.profile()),
+                new MixSpec(
+                        mix.thumbnails(),
+                        mix.previews(),
+                        mix.transcodes(),
+                        mix.contactSheets(),
+                        zipf,
+                        live.get(0),
+                        live.get(1),
+                        mix.profile()),
                 plainKeys,
                 cachePercent / 100,
                 new Plan.Timing(
@@ -124,6 +137,21 @@ final class BenchOptions {
                 folder,
                 keptCorpora,
                 line -> System.err.printf("%4.0f s  %s%n", (System.nanoTime() - start) / 1e9, line));
+    }
+
+    boolean hasOwnWeights() {
+        return mixName.contains(",");
+    }
+
+    private MixSpec namedMix() {
+        return switch (mixName) {
+            case "reference" -> MixSpec.REFERENCE;
+            case "phones" -> MixSpec.PHONES;
+            default -> {
+                List<Integer> weights = numbers("--mix, unless it is reference or phones,", mixName, 4);
+                yield MixSpec.REFERENCE.withWeights(weights.get(0), weights.get(1), weights.get(2), weights.get(3));
+            }
+        };
     }
 
     ClusterSpec cluster() {

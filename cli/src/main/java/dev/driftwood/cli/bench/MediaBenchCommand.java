@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  ./driftwood bench media --unshaped --json media.json",
+            "  ./driftwood bench media --mix phones --rows guest,goodput",
             "  ./driftwood bench media --short --rows quiet,kill --capacity 90",
             "  ./driftwood bench media --short --storage 4 --compute 0 --unshaped --uncapped",
             "  DRIFTWOOD_TOKEN=... ./driftwood bench media --url http://a:7400,http://b:7400 --cluster-cores 16"

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
             "",
             "Examples:",
             "  ./driftwood bench peers --json results/peers.json",
+            "  ./driftwood bench peers --mix phones",
             "  ./driftwood bench peers --short --rows unshaped --rounds 1"
         })
 public final class PeersBenchCommand implements Runnable {
@@ -43,6 +44,9 @@ public final class PeersBenchCommand implements Runnable {
     public void run() {
         if (options.cluster().uplink() == null || rounds < 1) {
             throw new LabException("give at least one round, and for unshaped links --rows unshaped, not --unshaped");
+        }
+        if (options.hasOwnWeights()) {
+            throw new LabException("sharp makes only thumbnails, so here --mix is reference or phones");
         }
         SharpService.install();
         Plan plan = options.plan();

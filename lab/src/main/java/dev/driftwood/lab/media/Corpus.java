@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
@@ -31,7 +32,17 @@ public record Corpus(Path folder, List<MediaObject> objects) {
     /** With the first clip and the first recording, these are the ten objects that {@link Mix} asks for most. */
     private static final int MEDIAN_SIZED_PHOTOS = 8;
 
-    private record Order(String name, Kind kind, long seed, long bytes) {}
+    /** In the corpus of phones, one photo in this many is HEIC. */
+    static final int PHOTOS_FOR_A_HEIC = 4;
+
+    /** AAC holds a recording in about this fraction of the bytes of FLAC. */
+    private static final int FLAC_OVER_AAC = 6;
+
+    /** HEVC is slow to encode, so its clips are at most this many times as long as the median. */
+    private static final int LONGEST_HEVC = 3;
+
+    /** @param writer writes the object to a file, and returns its length, which is zero for a photo */
+    private record Order(String name, Kind kind, Function<Path, Duration> writer) {}
 
     private record Listed(String name, Kind kind, long lengthNanos) {}
 
@@ -44,13 +55,14 @@ public record Corpus(Path folder, List<MediaObject> objects) {
         var random = new SplittableRandom(spec.seed());
         Folders.create(folder.resolve(BUCKET));
         var done = new AtomicInteger();
-        var objects = new ArrayList<>(
-                Parallel.map(orders(spec, random), Runtime.getRuntime().availableProcessors(), order -> {
-                    MediaObject made = make(order, folder);
+        var objects = new ArrayList<>(Parallel.map(
+                orders(spec, random), Runtime.getRuntime().availableProcessors(), order -> {
+                    Duration length = order.writer().apply(folder.resolve(order.name()));
+                    MediaObject made = describe(folder, order.name(), order.kind(), length);
                     progress.accept(done.incrementAndGet());
                     return made;
                 }));
-        List<MediaObject> photos = new Corpus(folder, objects).of(Kind.PHOTO);
+        List<MediaObject> photos = new Corpus(folder, objects).photos();
         for (int rank = 0; rank < spec.objects() / 10; rank++) {
             objects.add(photoList(folder, name("sheet", rank, "json"), drawPhotos(photos, random)));
         }
@@ -59,8 +71,9 @@ public record Corpus(Path folder, List<MediaObject> objects) {
 
     /** The corpus that an earlier call left under {@code shelf}, or else a new one, which is left there. */
     public static Corpus kept(CorpusSpec spec, Path shelf) {
-        Path folder =
-                shelf.resolve("%d-%d-%d-%s".formatted(spec.seed(), spec.objects(), spec.medianBytes(), spec.sigma()));
+        String suffix = spec.profile() == MediaProfile.PHONES ? "-phones" : "";
+        Path folder = shelf.resolve(
+                "%d-%d-%d-%s%s".formatted(spec.seed(), spec.objects(), spec.medianBytes(), spec.sigma(), suffix));
         Path index = folder.resolve("index.json");
         if (!Files.exists(index)) {
             Json.write(
@@ -83,6 +96,13 @@ public record Corpus(Path folder, List<MediaObject> objects) {
         return objects.stream().filter(object -> object.kind() == kind).toList();
     }
 
+    /** JPEG and HEIC alike. */
+    public List<MediaObject> photos() {
+        return objects.stream()
+                .filter(object -> object.kind() == Kind.PHOTO || object.kind() == Kind.HEIC_PHOTO)
+                .toList();
+    }
+
     public long bytes() {
         return objects.stream().mapToLong(MediaObject::bytes).sum();
     }
@@ -93,29 +113,47 @@ public record Corpus(Path folder, List<MediaObject> objects) {
         int tenth = spec.objects() / 10;
         for (int rank = 0; rank < tenth; rank++) {
             long bytes = rank == 0 ? spec.medianBytes() : spec.drawBytes(random);
-            orders.add(new Order(name("clip", rank, "mp4"), Kind.CLIP, random.nextLong(), bytes));
+            orders.add(clip(spec, rank, random.nextLong(), bytes));
         }
         for (int rank = 0; rank < tenth; rank++) {
             long bytes = rank == 0 ? spec.medianBytes() : spec.drawBytes(random);
-            String name = name("recording", rank, rank % 2 == 0 ? "flac" : "wav");
-            orders.add(new Order(name, Kind.RECORDING, random.nextLong(), bytes));
+            orders.add(recording(spec, rank, random.nextLong(), bytes));
         }
         for (int rank = 0; rank < spec.objects() - 2 * tenth; rank++) {
             long bytes = rank < MEDIAN_SIZED_PHOTOS ? spec.medianBytes() : spec.drawBytes(random);
-            orders.add(new Order(name("photo", rank, "jpg"), Kind.PHOTO, random.nextLong(), bytes));
+            orders.add(photo(spec, rank, random.nextLong(), bytes));
         }
         return orders;
     }
 
-    private static MediaObject make(Order order, Path folder) {
-        Path file = folder.resolve(order.name());
-        Duration length = Duration.ZERO;
-        switch (order.kind()) {
-            case CLIP -> length = Clips.write(file, order.seed(), order.bytes());
-            case RECORDING -> length = Recordings.write(file, order.seed(), order.bytes());
-            default -> Photos.write(file, order.seed(), order.bytes());
+    /** HEVC holds a clip of the same length in half the bytes. */
+    private static Order clip(CorpusSpec spec, int rank, long seed, long bytes) {
+        if (spec.profile() == MediaProfile.PHONES && rank % 2 == 1) {
+            long fewer = Math.min(bytes, LONGEST_HEVC * spec.medianBytes()) / 2;
+            return new Order(
+                    name("clip", rank, "mov"), Kind.CLIP, file -> Clips.write(file, seed, fewer, Clips.Codec.HEVC));
         }
-        return describe(folder, order.name(), order.kind(), length);
+        return new Order(name("clip", rank, "mp4"), Kind.CLIP, file -> Clips.write(file, seed, bytes));
+    }
+
+    private static Order recording(CorpusSpec spec, int rank, long seed, long bytes) {
+        boolean isAac = spec.profile() == MediaProfile.PHONES;
+        String name = name("recording", rank, isAac ? "m4a" : rank % 2 == 0 ? "flac" : "wav");
+        return new Order(
+                name, Kind.RECORDING, file -> Recordings.write(file, seed, isAac ? bytes / FLAC_OVER_AAC : bytes));
+    }
+
+    private static Order photo(CorpusSpec spec, int rank, long seed, long bytes) {
+        if (spec.profile() == MediaProfile.PHONES && rank % PHOTOS_FOR_A_HEIC == PHOTOS_FOR_A_HEIC - 1) {
+            return new Order(name("photo", rank, "heic"), Kind.HEIC_PHOTO, file -> {
+                Photos.writeHeic(file, seed);
+                return Duration.ZERO;
+            });
+        }
+        return new Order(name("photo", rank, "jpg"), Kind.PHOTO, file -> {
+            Photos.write(file, seed, bytes);
+            return Duration.ZERO;
+        });
     }
 
     private static List<String> drawPhotos(List<MediaObject> photos, SplittableRandom random) {

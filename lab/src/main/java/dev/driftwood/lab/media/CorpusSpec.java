@@ -6,9 +6,10 @@ import java.util.random.RandomGenerator;
 /**
  * What a corpus holds. Sizes are log-normal, between a third of the median and ten times it.
  *
- * @param objects photos, clips and recordings, as 8 to 1 to 1. The lists for contact sheets come on top
+ * @param objects photos, clips and recordings, as 8 to 1 to 1. With phones, a quarter of the photos are HEIC.
+ *     The lists for contact sheets come on top
  */
-public record CorpusSpec(long seed, int objects, long medianBytes, double sigma) {
+public record CorpusSpec(long seed, int objects, long medianBytes, double sigma, MediaProfile profile) {
     public static final int REFERENCE_OBJECTS = 400;
     public static final long REFERENCE_MEDIAN_BYTES = 6L << 20;
     public static final double REFERENCE_SIGMA = 0.7;
@@ -21,6 +22,10 @@ public record CorpusSpec(long seed, int objects, long medianBytes, double sigma)
         if (objects < MIN_OBJECTS || medianBytes < MIN_MEDIAN_BYTES || medianBytes > MAX_MEDIAN_BYTES || sigma < 0) {
             throw new LabException("a corpus needs at least 10 objects, a median of 64k to 8m, and a sigma from 0");
         }
+    }
+
+    public CorpusSpec(long seed, int objects, long medianBytes, double sigma) {
+        this(seed, objects, medianBytes, sigma, MediaProfile.REFERENCE);
     }
 
     /** The reference lab's: a median of 6 MiB, within 2 to 60. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 public record MediaObject(String name, Kind kind, Path file, long bytes, Duration length) {
     public enum Kind {
         PHOTO,
+        HEIC_PHOTO,
         CLIP,
         RECORDING,
         PHOTO_LIST

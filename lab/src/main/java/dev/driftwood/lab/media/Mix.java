@@ -5,22 +5,26 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Draws requests over a corpus: first the function by its weight, then the object by its popularity. Each object has
- * one job, so that its reference is made once. It is immutable.
+ * Draws requests over a corpus: first the function by its weight, then the object by its popularity, and then one of
+ * that object's few jobs. So the reference output of every job can be made beforehand. It is immutable.
  */
 public final class Mix {
     private static final int THUMBNAIL_SIDE = 320;
+    private static final List<Integer> PHONE_SIDES = List.of(160, 320, 640, 1024, 2048);
     private static final int PREVIEW_SIDE = 640;
+    private static final int TIMES_IN_A_CLIP = 5;
     private static final int TILE_SIDE = 160;
     private static final Duration EXCERPT = Duration.ofSeconds(10);
 
-    private record Stratum(int weight, List<Job> jobs, Zipf popularity) {}
+    /** @param jobs of each object, in order of popularity */
+    private record Stratum(int weight, List<List<Job>> jobs, Zipf popularity) {}
 
     private final MixSpec spec;
     private final List<Stratum> strata;
@@ -28,11 +32,7 @@ public final class Mix {
 
     public Mix(Corpus corpus, MixSpec spec) {
         this.spec = spec;
-        this.strata = Stream.of(
-                        stratum(spec.thumbnails(), corpus.of(Kind.PHOTO), (photo, _) -> thumbnail(photo), spec),
-                        stratum(spec.previews(), corpus.of(Kind.CLIP), (clip, _) -> preview(clip), spec),
-                        stratum(spec.transcodes(), corpus.of(Kind.RECORDING), Mix::transcode, spec),
-                        stratum(spec.contactSheets(), corpus.of(Kind.PHOTO_LIST), (list, _) -> sheet(list), spec))
+        this.strata = (spec.profile() == MediaProfile.PHONES ? phones(corpus, spec) : reference(corpus, spec))
                 .filter(stratum -> stratum.weight() > 0)
                 .toList();
         this.totalWeight = strata.stream().mapToInt(Stratum::weight).sum();
@@ -46,7 +46,9 @@ public final class Mix {
             ticket -= strata.get(chosen++).weight();
         }
         Stratum stratum = strata.get(chosen);
-        Job job = stratum.jobs().get(stratum.popularity().draw(random));
+        List<Job> jobs = stratum.jobs().get(stratum.popularity().draw(random));
+        // Drawing no number for a single job keeps the reference mix's requests the same for a seed.
+        Job job = jobs.size() == 1 ? jobs.getFirst() : jobs.get(random.nextInt(jobs.size()));
         return job.to(outputStem, random.nextInt(spec.minLiveStateKib(), spec.maxLiveStateKib() + 1));
     }
 
@@ -55,18 +57,54 @@ public final class Mix {
         var shares = new LinkedHashMap<Job, Double>();
         for (Stratum stratum : strata) {
             for (int rank = 0; rank < stratum.jobs().size(); rank++) {
-                shares.put(stratum.jobs().get(rank), stratum.popularity().share(rank) * stratum.weight() / totalWeight);
+                List<Job> jobs = stratum.jobs().get(rank);
+                double share = stratum.popularity().share(rank) * stratum.weight() / totalWeight / jobs.size();
+                jobs.forEach(job -> shares.merge(job, share, Double::sum));
             }
         }
         return shares;
     }
 
+    private static Stream<Stratum> reference(Corpus corpus, MixSpec spec) {
+        return Stream.of(
+                stratum(spec.thumbnails(), corpus.of(Kind.PHOTO), (photo, _) -> List.of(thumbnail(photo)), spec),
+                stratum(spec.previews(), corpus.of(Kind.CLIP), (clip, _) -> List.of(preview(clip)), spec),
+                stratum(spec.transcodes(), corpus.of(Kind.RECORDING), Mix::transcode, spec),
+                stratum(spec.contactSheets(), corpus.of(Kind.PHOTO_LIST), Mix::sheet, spec));
+    }
+
+    /** The other weights are multiplied, so that that of thumbnails can be split exactly. */
+    private static Stream<Stratum> phones(Corpus corpus, MixSpec spec) {
+        int parts = Corpus.PHOTOS_FOR_A_HEIC;
+        return Stream.of(
+                stratum((parts - 1) * spec.thumbnails(), corpus.of(Kind.PHOTO), Mix::thumbnailsOfEverySize, spec),
+                stratum(spec.thumbnails(), corpus.of(Kind.HEIC_PHOTO), Mix::thumbnailsOfEverySize, spec),
+                stratum(parts * spec.previews(), corpus.of(Kind.CLIP), Mix::previewsAtAnyTime, spec),
+                stratum(parts * spec.transcodes(), corpus.of(Kind.RECORDING), Mix::transcode, spec),
+                stratum(parts * spec.contactSheets(), corpus.of(Kind.PHOTO_LIST), Mix::sheet, spec));
+    }
+
     private static Stratum stratum(
-            int weight, List<MediaObject> objects, BiFunction<MediaObject, Integer, Job> jobOf, MixSpec spec) {
-        List<Job> jobs = IntStream.range(0, objects.size())
-                .mapToObj(rank -> jobOf.apply(objects.get(rank), rank))
+            int weight, List<MediaObject> objects, BiFunction<MediaObject, Integer, List<Job>> jobsOf, MixSpec spec) {
+        List<List<Job>> jobs = IntStream.range(0, objects.size())
+                .mapToObj(rank -> jobsOf.apply(objects.get(rank), rank))
                 .toList();
         return new Stratum(weight, jobs, new Zipf(jobs.size(), spec.zipfExponent()));
+    }
+
+    private static List<Job> thumbnailsOfEverySize(MediaObject photo, int rank) {
+        return PHONE_SIDES.stream()
+                .map(side -> new Job("thumbnail", photo.name(), "jpg", Map.of("max_side", side)))
+                .toList();
+    }
+
+    /** The clip's size seeds the times, so that every mix over one corpus has the same jobs. */
+    private static List<Job> previewsAtAnyTime(MediaObject clip, int rank) {
+        return new SplittableRandom(clip.bytes() + rank)
+                .longs(TIMES_IN_A_CLIP, 0, clip.length().toMillis())
+                .mapToObj(
+                        atMs -> new Job("preview", clip.name(), "jpg", Map.of("max_side", PREVIEW_SIDE, "at_ms", atMs)))
+                .toList();
     }
 
     public static Job thumbnail(MediaObject photo) {
@@ -80,17 +118,17 @@ public final class Mix {
     }
 
     /** Ten seconds from the middle. Formats go by rank, so that both meet both kinds of source. */
-    private static Job transcode(MediaObject recording, int rank) {
+    private static List<Job> transcode(MediaObject recording, int rank) {
         String format = (rank + 1) / 2 % 2 == 0 ? "opus" : "mp3";
         long startMs = Math.max(0, recording.length().minus(EXCERPT).toMillis() / 2);
-        return new Job(
+        return List.of(new Job(
                 "transcode",
                 recording.name(),
                 format,
-                Map.of("format", format, "start_ms", startMs, "length_ms", EXCERPT.toMillis()));
+                Map.of("format", format, "start_ms", startMs, "length_ms", EXCERPT.toMillis())));
     }
 
-    private static Job sheet(MediaObject list) {
-        return new Job("contact_sheet", list.name(), "jpg", Map.of("max_side", TILE_SIDE));
+    private static List<Job> sheet(MediaObject list, int rank) {
+        return List.of(new Job("contact_sheet", list.name(), "jpg", Map.of("max_side", TILE_SIDE)));
     }
 }

@@ -2,7 +2,7 @@ package dev.driftwood.lab.media;
 
 import dev.driftwood.lab.LabException;
 
-/** The traffic over a corpus. The first four are weights. */
+/** The traffic over a corpus. The first four are weights. With phones, a quarter of the thumbnails are of HEIC. */
 public record MixSpec(
         int thumbnails,
         int previews,
@@ -10,8 +10,10 @@ public record MixSpec(
         int contactSheets,
         double zipfExponent,
         int minLiveStateKib,
-        int maxLiveStateKib) {
-    public static final MixSpec REFERENCE = new MixSpec(70, 10, 10, 10, 0.9, 16, 256);
+        int maxLiveStateKib,
+        MediaProfile profile) {
+    public static final MixSpec REFERENCE = new MixSpec(70, 10, 10, 10, 0.9, 16, 256, MediaProfile.REFERENCE);
+    public static final MixSpec PHONES = new MixSpec(80, 10, 5, 5, 0.9, 16, 256, MediaProfile.PHONES);
 
     public MixSpec {
         if ((thumbnails | previews | transcodes | contactSheets) <= 0) {
@@ -24,6 +26,13 @@ public record MixSpec(
 
     public MixSpec withWeights(int thumbnails, int previews, int transcodes, int contactSheets) {
         return new MixSpec(
-                thumbnails, previews, transcodes, contactSheets, zipfExponent, minLiveStateKib, maxLiveStateKib);
+                thumbnails,
+                previews,
+                transcodes,
+                contactSheets,
+                zipfExponent,
+                minLiveStateKib,
+                maxLiveStateKib,
+                profile);
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.lab.media.synthesis.TiledHeic;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,6 +111,29 @@ class WorkloadTest {
             assertThat(references.check(jobs.get((i + 1) % jobs.size()), output))
                     .isPresent();
         }
+    }
+
+    @Test
+    void theMixOfPhonesHasItsSharesAndAllItsKindsOfJobSucceed(@TempDir Path folder) {
+        Corpus phones = Corpus.generate(new CorpusSpec(7, 20, 512 << 10, 0.7, MediaProfile.PHONES), folder);
+        Map<Job, Double> shares = new Mix(phones, MixSpec.PHONES).shares();
+        Function<Job, String> kind = job -> job.function() + job.source().replaceAll(".*\\.", " ");
+        Map<String, List<Job>> byKind = shares.keySet().stream().collect(groupingBy(kind));
+        ToDoubleFunction<String> shareOf = prefix -> shares.keySet().stream()
+                .filter(job -> kind.apply(job).startsWith(prefix))
+                .mapToDouble(job -> shares.getOrDefault(job, 0.0))
+                .sum();
+
+        Map.of("thumbnail jpg", 0.6, "thumbnail heic", 0.2, "preview", 0.1, "transcode m4a", 0.05, "contact", 0.05)
+                .forEach((prefix, share) ->
+                        assertThat(shareOf.applyAsDouble(prefix)).isCloseTo(share, within(1e-9)));
+        assertThat(byKind).containsKeys("preview mp4", "preview mov");
+        assertThat(byKind.get("thumbnail heic"))
+                .extracting(job -> job.options().get("max_side"))
+                .contains(160, 2048);
+        byKind.values()
+                .forEach(jobs -> assertThat(NativeRun.of(jobs.getLast(), folder).output())
+                        .isNotEmpty());
     }
 
     @Test

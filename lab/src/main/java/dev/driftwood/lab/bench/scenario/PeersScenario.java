@@ -82,7 +82,10 @@ public final class PeersScenario {
     public static ScenarioReport run(Rig rig, Set<Row> rows, int rounds) {
         List<MediaObject> photos = rig.corpus().of(MediaObject.Kind.PHOTO);
         try (var service = SharpService.start(
-                rig.lab(), photos, rig.cacheBytes(), rig.plan().folder().resolve("sharp"))) {
+                rig.lab(),
+                rig.corpus().photos(),
+                rig.cacheBytes(),
+                rig.plan().folder().resolve("sharp"))) {
             var scenario = new PeersScenario(rig, service);
             var races = new ArrayList<Race>();
             if (rows.contains(Row.SHAPED)) {

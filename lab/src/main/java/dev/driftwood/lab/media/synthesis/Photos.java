@@ -1,8 +1,9 @@
 package dev.driftwood.lab.media.synthesis;
 
+import dev.driftwood.lab.host.Folders;
 import java.nio.file.Path;
 
-/** Sequential JPEG photos of 3 to 2, as cameras write them. */
+/** Sequential JPEG photos of 3 to 2, as cameras write them, and HEIC photos as phones do. */
 public final class Photos {
     private static final Encoder JPEG = new Encoder("cjpeg", "-quality 92 -outfile");
     private static final double TYPICAL_BYTES_PER_PIXEL = 0.37;
@@ -12,6 +13,17 @@ public final class Photos {
     private static final int TRIAL_STEP = 16;
 
     private static final int BAND_ROWS = 16;
+
+    private static final int HEIC_WIDTH = 4032;
+    private static final int HEIC_HEIGHT = 3024;
+    private static final int TILE_SIDE = 512;
+    private static final int TILES_ACROSS = Math.ceilDiv(HEIC_WIDTH, TILE_SIDE);
+    private static final int TILES_DOWN = Math.ceilDiv(HEIC_HEIGHT, TILE_SIDE);
+    private static final Encoder HEVC_TILES = new Encoder("ffmpeg", """
+            -v error -y -f ppm_pipe -i - -filter_threads 1 -vf format=yuvj420p,untile=%dx%d -colorspace smpte170m
+            -c:v libx265 -preset superfast -x265-params log-level=error:pools=none:frame-threads=1:keyint=1:info=0:qp=27
+            -vsync passthrough -bitexact -movflags +faststart -f mp4
+            """.formatted(TILES_ACROSS, TILES_DOWN));
 
     private Photos() {}
 
@@ -29,6 +41,18 @@ public final class Photos {
     /** Writes a sharp photo with little grain, which is slower to make and nicer to look at. */
     public static void writeForViewing(Path file, long seed, int width) {
         JPEG.encode(new Exposure(seed, width, width * 2 / 3, 1, Grain.FAINT)::writeTo, file);
+    }
+
+    /** Writes 12 megapixels of Display P3 in 48 tiles. With an odd seed, the phone was held upright. */
+    public static void writeHeic(Path file, long seed) {
+        int width = TILES_ACROSS * TILE_SIDE;
+        var exposure =
+                new Exposure(seed, width, TILES_DOWN * TILE_SIDE, Math.ceilDiv(width, LANDSCAPE_WIDTH), Grain.CAMERA);
+        HEVC_TILES.encode(exposure::writeTo, file);
+        TiledHeic heic = TiledHeic.ofFrames(Folders.readBytes(file), TILE_SIDE)
+                .inDisplayP3()
+                .turned(seed % 2 == 0 ? 0 : 3);
+        Folders.write(file, heic.write(TILES_ACROSS, HEIC_WIDTH, HEIC_HEIGHT));
     }
 
     private static Exposure exposure(long seed, double pixels) {

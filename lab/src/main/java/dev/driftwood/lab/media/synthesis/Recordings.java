@@ -3,7 +3,7 @@ package dev.driftwood.lab.media.synthesis;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Music at CD quality, as WAV or FLAC by the file's extension. */
+/** Music at CD quality, as WAV, FLAC or AAC by the file's extension. */
 public final class Recordings {
     private static final Encoder FFMPEG =
             new Encoder("ffmpeg", "-v error -y -f s16le -ar " + Tune.RATE + " -ac 2 -i - -bitexact");

@@ -4,9 +4,11 @@
 // It stores a result once, on one nginx, without a sync, and keeps no record of a request. So it has neither a majority
 // nor exactly-once writes, and pays for neither.
 
+import {spawn} from 'node:child_process';
+import {once} from 'node:events';
 import fs from 'node:fs';
 import http from 'node:http';
-import {json} from 'node:stream/consumers';
+import {buffer, json} from 'node:stream/consumers';
 import {crc32} from 'node:zlib';
 import sharp from 'sharp';
 
@@ -67,11 +69,28 @@ function original(key) {
 
 const resultUrl = key => `${result_stores[crc32(key) % result_stores.length]}/${key}`;
 
-async function thumbnail({source, output, max_side}) {
-  const result = await sharp(await original(source), {autoOrient: true})
-    .resize(max_side, max_side, {fit: 'inside', withoutEnlargement: true})
+const withSharp = (picture, side) =>
+  sharp(picture, {autoOrient: true})
+    .resize(side, side, {fit: 'inside', withoutEnlargement: true})
     .jpeg({quality: 85, optimiseCoding: false})
     .toBuffer();
+
+// sharp's own libvips has no HEVC, because of its patents. Debian's has.
+async function withVips(picture, side) {
+  const isFile = typeof picture === 'string';
+  const input = isFile ? ['thumbnail', picture] : ['thumbnail_source', '[descriptor=0]'];
+  const vips = spawn('vips', [...input, '.jpg[Q=85,strip]', side, '--size=down', '--vips-concurrency=1'], {
+    stdio: ['pipe', 'pipe', 'inherit'],
+    env: {...process.env, VIPS_WARNING: 'off'},
+  });
+  vips.stdin.on('error', () => {}).end(isFile ? undefined : picture);
+  const [result, [status]] = await Promise.all([buffer(vips.stdout), once(vips, 'close')]);
+  if (status !== 0) throw new Error(`vips ended with status ${status}`);
+  return result;
+}
+
+async function thumbnail({source, output, max_side}) {
+  const result = await (source.endsWith('.heic') ? withVips : withSharp)(await original(source), max_side);
   await exchange('PUT', resultUrl(output), result);
   return JSON.stringify({state: 'succeeded', writes: [{key: output, version: 1}]});
 }

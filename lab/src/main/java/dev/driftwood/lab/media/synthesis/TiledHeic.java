@@ -1,4 +1,4 @@
-package dev.driftwood.lab.functions;
+package dev.driftwood.lab.media.synthesis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -9,39 +9,69 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Joins HEIC files of one tile each into the grid that phones write, which none of Debian's encoders can. The tests have
+ * Joins tiles of HEVC into the grid that phones write, which none of Debian's encoders can. The tests have
  * libheif read the result too.
  */
-final class TiledHeic {
+public final class TiledHeic {
     private static final int GRID_ID = 1;
     private static final int FIRST_TILE_ID = 2;
     private static final int ESSENTIAL = 0x80;
+    private static final int LAST_SLICE_TYPE = 31;
 
+    private final byte[] parameters;
     private final List<byte[]> tiles;
     private final int side;
     private final List<byte[]> gridProperties = new ArrayList<>();
 
-    /** The tiles are squares of {@code side} pixels, row by row, from one encoder with one setting. */
-    TiledHeic(List<byte[]> tiles, int side) {
+    private TiledHeic(byte[] parameters, List<byte[]> tiles, int side) {
+        this.parameters = parameters;
         this.tiles = tiles;
         this.side = side;
     }
 
-    TiledHeic withProfile(byte[] icc) {
+    /** Each file is a HEIC of one square of {@code side} pixels, row by row, from one encoder with one setting. */
+    public TiledHeic(List<byte[]> files, int side) {
+        this(
+                contentsOf(files.getFirst(), "hvcC"),
+                files.stream().map(file -> contentsOf(file, "mdat")).toList(),
+                side);
+    }
+
+    /** The tiles are the frames of an MP4 clip, each a keyframe of one slice. Every NAL unit follows its length. */
+    static TiledHeic ofFrames(byte[] clip, int side) {
+        var frames = new ArrayList<byte[]>();
+        var data = ByteBuffer.wrap(contentsOf(clip, "mdat"));
+        while (data.hasRemaining()) {
+            var unit = new byte[Integer.BYTES + data.getInt(data.position())];
+            data.get(unit);
+            if (unit[Integer.BYTES] >> 1 <= LAST_SLICE_TYPE) {
+                frames.add(unit);
+            }
+        }
+        return new TiledHeic(contentsOf(clip, "hvcC"), frames, side);
+    }
+
+    /** By the code points of ITU-T H.273: P3's primaries, sRGB's curve, BT.601's matrix, and the full range. */
+    TiledHeic inDisplayP3() {
+        gridProperties.add(box("colr", ascii("nclx"), shorts(12, 13, 6), bytes(0x80)));
+        return this;
+    }
+
+    public TiledHeic withProfile(byte[] icc) {
         gridProperties.add(box("colr", ascii("prof"), icc));
         return this;
     }
 
-    TiledHeic turned(int quartersAnticlockwise) {
+    public TiledHeic turned(int quartersAnticlockwise) {
         gridProperties.add(box("irot", bytes(quartersAnticlockwise)));
         return this;
     }
 
-    byte[] write(int columns, int width, int height) {
+    public byte[] write(int columns, int width, int height) {
         byte[] brands = box("ftyp", ascii("heic"), ints(0), ascii("mif1heic"));
         byte[] grid = join(bytes(0, 1, tiles.size() / columns - 1, columns - 1), ints(width, height));
         var items = new ArrayList<>(List.of(grid));
-        tiles.forEach(tile -> items.add(contentsOf(tile, "mdat")));
+        items.addAll(tiles);
         int dataStart = brands.length + index(items, 0, width, height).length + 8;
         return join(brands, index(items, dataStart, width, height), box("mdat", items.toArray(byte[][]::new)));
     }
@@ -69,7 +99,7 @@ final class TiledHeic {
         }
         byte[] properties = box(
                 "ipco",
-                box("hvcC", contentsOf(tiles.getFirst(), "hvcC")),
+                box("hvcC", parameters),
                 box("ispe", ints(0, side, side)),
                 box("ispe", ints(0, width, height)),
                 join(gridProperties.toArray(byte[][]::new)));
