@@ -28,6 +28,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [72](72-code-is-collected-by-asking-the-homes.md) | When may old code be deleted? | Once no name points at it, and no home has an invocation that runs it |
 | [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? | Little. A decoder that skips detail gained far more |
 | [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? | A third and more, until checks were made together and before each loop |
+| [89](89-a-preview-reads-before-it-decodes.md) | How is a preview always the frame that was asked for? | It chooses from the packets before it decodes any. Real files found five more faults |
 | [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? | Only each block's average is kept |
 | [86](86-a-jpeg-is-decoded-at-any-number-of-eighths.md) | How is a JPEG fast at every size, without SIMD? | Only the wanted frequencies are kept, laid out so that plain loops transform them |
 | [84](84-colours-are-converted-once-the-picture-is-small.md) | What happens to a colour profile? | The picture is converted to sRGB once it is small |
