@@ -3,6 +3,7 @@ package dev.driftwood.lab.bench.scenario;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.averagingDouble;
 
+import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.bench.MediaCall;
 import dev.driftwood.lab.bench.Rig;
@@ -47,6 +48,9 @@ public final class PeersScenario {
 
     private static final int PHOTOS_JUDGED = 16;
     private static final double LEVEL_DB = -0.5;
+
+    /** Of sharp's calls. If it cannot do some kind of job, it is spared work that Driftwood does. */
+    private static final double MOST_FAILED = 0.02;
 
     public enum Row {
         SHAPED,
@@ -128,6 +132,11 @@ public final class PeersScenario {
     }
 
     private void report(Race race, int rounds) {
+        if (race.theirs().stream()
+                .anyMatch(run -> run.all().failed() > run.all().sent() * MOST_FAILED)) {
+            throw new LabException("sharp failed too often for a comparison. Its logs are in "
+                    + rig.plan().folder());
+        }
         DoubleSummaryStatistics ratios = IntStream.range(0, rounds)
                 .mapToDouble(i -> race.ours().get(i).correctPerSecond()
                         / race.theirs().get(i).correctPerSecond())

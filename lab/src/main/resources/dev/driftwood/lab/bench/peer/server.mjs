@@ -81,7 +81,8 @@ async function withVips(picture, side) {
   const input = isFile ? ['thumbnail', picture] : ['thumbnail_source', '[descriptor=0]'];
   const vips = spawn('vips', [...input, '.jpg[Q=85,strip]', side, '--size=down', '--vips-concurrency=1'], {
     stdio: ['pipe', 'pipe', 'inherit'],
-    env: {...process.env, VIPS_WARNING: 'off'},
+    // sharp has put settings for its own libvips into this process's environment.
+    env: {PATH: process.env.PATH, VIPS_WARNING: 'off'},
   });
   vips.stdin.on('error', () => {}).end(isFile ? undefined : picture);
   const [result, [status]] = await Promise.all([buffer(vips.stdout), once(vips, 'close')]);
