@@ -37,6 +37,8 @@ import java.util.function.Function;
  *       published, and has run out by the time that the writer has waited for a lease's length. No message has to reach
  *       the node that holds it, which may be paused or cut off. This needs clocks that run at about the same rate.
  *   <li>The copy is not kept on disk, so a node that restarts has no lease and nothing old to believe.
+ *   <li>A primary that an operator has revived may have gone backwards. A node first reads the mirrors, and only then
+ *       takes that primary's word or changes anything there.
  * </ol>
  *
  * A new name needs no such wait, because a node renews its lease before it says that a name is absent.
@@ -161,10 +163,10 @@ public final class Catalog {
     }
 
     private Transaction begin(Deadline deadline) throws NotApplied {
-        Snapshot seenEarlier = lastKnown();
         CatalogState primary = replication.revisionsAt(Quorums.PRIMARY, deadline);
-        // This sends nothing, unless the primary was revived from a replica that lacked what this node has seen.
-        replication.push(Quorums.PRIMARY, primary, seenEarlier, deadline);
+        replication.recoverIfRevived(primary, deadline);
+        // This changes nothing, unless the primary was revived from a replica that lacked what this node has seen.
+        replication.push(Quorums.PRIMARY, primary, lastKnown(), deadline);
         replication.pull(Quorums.PRIMARY, primary, deadline);
         return new Transaction(lastKnown(), primary.getLeastNewRevision(), wallClock.instant());
     }

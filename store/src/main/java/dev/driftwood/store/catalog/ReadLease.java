@@ -107,6 +107,10 @@ final class ReadLease {
         if (!Quorums.isReadQuorum(answers.keySet())) {
             throw new NotApplied("only " + answers.size() + " mirrors answered, and the map's group did not");
         }
+        CatalogState primary = answers.get(Quorums.PRIMARY);
+        if (primary != null) {
+            replication.recoverIfRevived(primary, deadline);
+        }
         for (Map.Entry<Recipient, CatalogState> answer : answers.entrySet()) {
             replication.pull(answer.getKey(), answer.getValue(), deadline);
         }

@@ -2,6 +2,7 @@ package dev.driftwood.store.catalog;
 
 import com.google.protobuf.BoolValue;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -13,7 +14,10 @@ import dev.driftwood.store.wire.CatalogInstall;
 import dev.driftwood.store.wire.CatalogQuery;
 import dev.driftwood.store.wire.CatalogState;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** This node's copy of the catalog, and the calls that move segments between it and the groups. Thread-safe. */
 final class Replication {
@@ -24,6 +28,9 @@ final class Replication {
 
     private final GroupCalls groups;
     private volatile Snapshot copy = Snapshot.EMPTY;
+
+    /** The latest of the primary's eras in which this node has read the mirrors. Nothing is lost in the first. */
+    private final AtomicInteger recoveredEra = new AtomicInteger();
 
     Replication(GroupCalls groups) {
         this.groups = groups;
@@ -55,6 +62,27 @@ final class Replication {
                 throw new NotApplied(group + " has lost revisions that it reported, as a revived group may");
             }
         }
+    }
+
+    /**
+     * A primary that was revived from one replica may lack changes that were published. So before this node believes it,
+     * it reads a quorum of the mirrors, once for each revival. That is needless once the primary has committed a change in
+     * its new era, because whoever made that change first gave it what the mirrors had.
+     */
+    void recoverIfRevived(CatalogState primary, Deadline deadline) throws NotApplied {
+        int era = Era.of(primary.getLeastNewRevision()).number();
+        if (era <= recoveredEra.get() || Collections.max(primary.getRevisionsList()) >= primary.getLeastNewRevision()) {
+            return;
+        }
+        Map<Recipient, CatalogState> mirrors = poll(Quorums.MIRRORS, mirror -> revisionsAt(mirror, deadline))
+                .await(answers -> Quorums.isReadQuorum(answers.keySet()), deadline);
+        if (!Quorums.isReadQuorum(mirrors.keySet())) {
+            throw new NotApplied("the map's group was revived, and only " + mirrors.size() + " mirrors answered");
+        }
+        for (Map.Entry<Recipient, CatalogState> mirror : mirrors.entrySet()) {
+            pull(mirror.getKey(), mirror.getValue(), deadline);
+        }
+        recoveredEra.accumulateAndGet(era, Math::max);
     }
 
     /** Brings a group that has reported these revisions up to the snapshot. */

@@ -231,6 +231,43 @@ class CatalogTest {
     }
 
     @Test
+    void aRemovalThatARevivedPrimaryLacksStaysInForceThoughEveryNodeHasRestarted() {
+        new Node().put("revoked", 1);
+        MemoryTable survivor = primarysTable();
+        new Node().catalog.remove(NUMBERS, "revoked", patiently());
+        revivePrimaryFrom(survivor);
+
+        assertThat(new Node().get("revoked", patiently())).isEmpty();
+        assertThatThrownBy(() -> new Node().reaching(withPrimary(List.of())).get("revoked", briefly()))
+                .isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    void aChangeAtARevivedPrimaryBuildsOnWhatOnlyTheMirrorsHave() {
+        new Node().put("count", 1);
+        MemoryTable survivor = primarysTable();
+        new Node().put("count", 2);
+        revivePrimaryFrom(survivor);
+
+        new Node().catalog.change(patiently(), CatalogTest::increment);
+
+        assertThat(new Node().get("count", patiently())).hasValue(3L);
+    }
+
+    private MemoryTable primarysTable() {
+        synchronized (tables) {
+            return tables.getOrDefault(Quorums.PRIMARY, new MemoryTable()).copy();
+        }
+    }
+
+    private void revivePrimaryFrom(MemoryTable survivor) {
+        synchronized (tables) {
+            tables.put(Quorums.PRIMARY, survivor);
+        }
+        logIndex = new Era(1).firstIndex();
+    }
+
+    @Test
     void whateverEachNodeCanReachNoneReadsAValueOlderThanAChangeThatHasReturned() {
         var random = new Random(17);
         var nodes = new ArrayList<>(List.of(new Node(), new Node(), new Node()));
