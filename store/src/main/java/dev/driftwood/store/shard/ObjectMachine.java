@@ -194,7 +194,19 @@ public final class ObjectMachine implements Machine {
         if (carriesBytes && state.getCrampedCount() > 0) {
             return Optional.of(Refusal.NO_ROOM_INLINE);
         }
+        // Empty or shared content needs no file, so nothing else would keep its rows from filling the reserve.
+        if ((write.hasPut() || write.hasAppend()) && !content.hasFile() && isMajorityCramped(state, roster)) {
+            return Optional.of(Refusal.NO_ROOM);
+        }
         return Optional.empty();
+    }
+
+    private static boolean isMajorityCramped(ShardState.Builder state, Roster roster) {
+        return state.getCrampedCount() >= roster.majority()
+                && roster.voters().stream()
+                                .filter(voter -> state.containsCramped(voter.name()))
+                                .count()
+                        >= roster.majority();
     }
 
     private static Applied.Builder settle(Numbered numbered, Table table) {

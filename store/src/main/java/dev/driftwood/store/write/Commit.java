@@ -146,6 +146,7 @@ final class Commit implements AutoCloseable {
             case UPLOAD_RETIRED -> Objects.requireNonNull(upload).reissue();
             // The log reaches every holder, but a file can go round the full one.
             case NO_ROOM_INLINE -> upload(bytes);
+            case NO_ROOM -> throw new StoreException.DiskFull("the disks of " + shard + " are full");
             case BYTES_UNKNOWN -> content(write).getSharedBuilder().setBytes(bytes);
             case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal: upgrade");
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
@@ -34,6 +35,8 @@ import java.util.Set;
 public final class MemoryShard {
     static final long KEEP_REPLACED = 10;
     static final long TICKET_LIFE = 30;
+
+    private static final Set<NodeId> VOTERS = Set.of(new NodeId("s0", 1), new NodeId("s1", 1), new NodeId("s2", 1));
 
     final MemoryTable table;
     final Map<Ticket, String> files = new HashMap<>();
@@ -185,7 +188,7 @@ public final class MemoryShard {
     }
 
     private Context context() {
-        return new Context(new ShardId(1), 0, new Roster(rosterIndex, Set.of(), Set.of()), range);
+        return new Context(new ShardId(1), 0, new Roster(rosterIndex, VOTERS, Set.of()), range);
     }
 
     private ByteString bytesOf(Extent extent) {

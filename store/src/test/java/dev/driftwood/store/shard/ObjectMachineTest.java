@@ -170,6 +170,20 @@ class ObjectMachineTest {
         assertThat(shard.put("key", "text")).isInstanceOf(Written.class);
     }
 
+    /** An invocation's writes may use the reserve, and a home on other disks can go on accepting invocations for ever. */
+    @Test
+    void writesThatCarryNoBytesCannotUseUpTheReserveOfAMajority() {
+        noteCramped("s0", true);
+        noteCramped("no-longer-a-holder", true);
+        assertThat(shard.put("empty", "")).isInstanceOf(Written.class);
+
+        noteCramped("s1", true);
+        Write.Builder empty = putting("another", "", Condition.ALWAYS).setTicket(shard.ticket());
+
+        assertThat(shard.send(empty).getRefusal()).isEqualTo(Refusal.NO_ROOM);
+        assertThat(shard.delete("empty")).isInstanceOf(Written.class);
+    }
+
     @Test
     void aCrampedHolderThatDiedIsForgotten() {
         noteCramped(true);
@@ -183,8 +197,12 @@ class ObjectMachineTest {
     }
 
     private void noteCramped(boolean cramped) {
+        noteCramped("s0", cramped);
+    }
+
+    private void noteCramped(String holder, boolean cramped) {
         shard.apply(Command.newBuilder()
-                .setCramped(Cramped.newBuilder().setHolder("s0").setCramped(cramped))
+                .setCramped(Cramped.newBuilder().setHolder(holder).setCramped(cramped))
                 .build());
     }
 }
