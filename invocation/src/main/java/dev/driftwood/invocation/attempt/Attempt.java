@@ -18,6 +18,7 @@ import dev.driftwood.invocation.wire.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class Attempt {
     private Optional<String> fallbackReason = Optional.empty();
     private @Nullable HeldWrite held;
     private volatile @Nullable TaskOrder task;
+    private BooleanSupplier isCancelled = () -> false;
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -92,6 +94,15 @@ public final class Attempt {
         }
         task().ifPresent(luggage::setTask);
         return leading == null ? luggage.build() : luggage.setLeading(leading).build();
+    }
+
+    /** Call it before the attempt runs. A function notices by itself that it is cancelled, but only while it computes. */
+    public void cancelledWhen(BooleanSupplier condition) {
+        isCancelled = condition;
+    }
+
+    boolean isCancelled() {
+        return isCancelled.getAsBoolean();
     }
 
     /** One run of a task of the fork that this attempt has come to. */

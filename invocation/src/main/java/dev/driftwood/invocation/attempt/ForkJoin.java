@@ -69,6 +69,9 @@ final class ForkJoin {
 
     Answer.Joined run() throws Doomed, Superseded {
         while (!waiting.isEmpty() || !running.isEmpty()) {
+            if (parent.isCancelled()) {
+                throw new Superseded("it was cancelled while it waited for its tasks");
+            }
             while (!waiting.isEmpty() && running.size() < width) {
                 start(waiting.removeFirst());
             }

@@ -152,7 +152,9 @@ public final class Host implements Recovery.Runner {
     }
 
     private Visit visit(Attempt attempt) {
-        return new Visit(attempt, lodgings.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes));
+        Lodger lodger = lodgings.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes);
+        attempt.cancelledWhen(lodger::isCancelled);
+        return new Visit(attempt, lodger);
     }
 
     private void welcome(Visit visit, Opening first) {

@@ -1,0 +1,85 @@
+package dev.driftwood.invocation.attempt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.TaskEnding;
+import dev.driftwood.invocation.wire.TaskOrder;
+import dev.driftwood.invocation.wire.TaskReport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class ForkJoinTest {
+    private static final int WIDTH = 4;
+
+    /** An early attempt is cancelled when its send turns out to be a resend, and any attempt when home has ended it. */
+    @Test
+    void aParentThatIsCancelledStartsNoMoreTasks() {
+        var copies = new InstantTasks();
+        Attempt parent = Attempt.beginEarly(Request.getDefaultInstance(), new Journey.Stop("s0", new Habits()));
+        parent.cancelledWhen(() -> copies.started > 0);
+        var fork = new ForkJoin(parent, new Effect.Fork(Effect.Fork.MAX_TASKS), Limits.DEFAULT, copies);
+
+        assertThatThrownBy(fork::run).isInstanceOf(Superseded.class);
+
+        assertThat(copies.started).isEqualTo(WIDTH);
+    }
+
+    /** Each task has ended by the time that it has been started. */
+    private static final class InstantTasks implements TaskRunner.Copies {
+        private final Queue<TaskReport> reports = new ArrayDeque<>();
+        int started;
+
+        @Override
+        public int width() {
+            return WIDTH;
+        }
+
+        @Override
+        public TaskOrder.Builder newOrder() {
+            return TaskOrder.newBuilder().setRun(started);
+        }
+
+        @Override
+        public void start(Attempt task) {
+            reports.add(TaskReport.newBuilder()
+                    .setRun(started++)
+                    .setEnding(TaskEnding.getDefaultInstance())
+                    .build());
+        }
+
+        @Override
+        public void forget(TaskOrder order) {}
+
+        @Override
+        public Optional<TaskReport> await(Duration patience) {
+            return Optional.ofNullable(reports.poll());
+        }
+
+        @Override
+        public boolean tryKeep(long bytes) {
+            return true;
+        }
+
+        @Override
+        public Duration patience() {
+            return Duration.ofSeconds(1);
+        }
+
+        @Override
+        public long nanoTime() {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
+    }
+}
