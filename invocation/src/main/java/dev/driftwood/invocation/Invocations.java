@@ -14,6 +14,7 @@ import dev.driftwood.invocation.home.Digests;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
@@ -95,7 +96,7 @@ public final class Invocations {
             return new InvocationReply.Refused(
                     Reason.UNAVAILABLE, "the home shard of this id is unavailable; try again later");
         }
-        Deadline acceptBy = Deadline.after(Functions.TIME_TO_ACCEPT);
+        long arrivedAtNanos = System.nanoTime();
         Optional<Code> code;
         try {
             code = functions.resolve(request.function());
@@ -108,7 +109,9 @@ public final class Invocations {
             return overloaded();
         }
         try (var _ = lease.get()) {
-            return code.isPresent() ? send(describe(request, code.get()), acceptBy, wait) : joinEarlierSend(request);
+            return code.isPresent()
+                    ? send(describe(request, code.get()), arrivedAtNanos, wait)
+                    : joinEarlierSend(request);
         } catch (HomeUnreachable e) {
             var _ = breaker.probe(home);
             String why = String.valueOf(e.getMessage());
@@ -133,12 +136,12 @@ public final class Invocations {
                         Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first"));
     }
 
-    private InvocationReply send(Request request, Deadline acceptBy, Duration wait) throws HomeUnreachable {
+    private InvocationReply send(Request request, long arrivedAtNanos, Duration wait) throws HomeUnreachable {
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
         if (!(knownObstacle.isPresent() ? host.admitQuestion() : host.admit(request))) {
             return overloaded();
         }
-        var send = new Send(homes, request, acceptBy::hasPassed);
+        var send = new Send(homes, request, () -> Duration.ofNanos(System.nanoTime() - arrivedAtNanos));
         try (Endings.Waiter waiter = endings.expect(request);
                 var _ = claims.expect(send)) {
             if (knownObstacle.isPresent()) {
@@ -206,11 +209,14 @@ public final class Invocations {
         return entry;
     }
 
+    /** After a long pause of this node the record may have expired, and its id may name another invocation. */
     private Entry askHome(Entry known) {
         try {
             String id = known.getRequest().getId();
             return breaker.mayAnswer(InvocationIds.homeOf(id)) && host.admitQuestion()
-                    ? homes.find(id).orElse(known)
+                    ? homes.find(id)
+                            .filter(found -> InvocationNumber.of(found).equals(InvocationNumber.of(known)))
+                            .orElse(known)
                     : known;
         } catch (HomeUnreachable _) {
             return known;

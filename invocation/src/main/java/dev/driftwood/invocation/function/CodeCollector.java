@@ -5,6 +5,7 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.store.catalog.Catalog;
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 final class CodeCollector {
-    static final Duration GRACE = Functions.TIME_TO_ACCEPT.multipliedBy(2);
+    static final Duration GRACE = Send.TIME_TO_ACCEPT.multipliedBy(2);
     /** For what a deployment may still need: the module that it waits for, and the record of a deletion that overtook it. */
     static final Duration GRACE_FOR_DEPLOYMENTS = Deployment.TIME_LIMIT.multipliedBy(2);
 

@@ -40,9 +40,6 @@ public final class Functions {
     /** A result is committed at its home, so it must fit in a log entry even if each byte of it decodes to three. */
     public static final int MAX_RESULT_BYTES = 256 << 10;
 
-    /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
-    public static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(15);
-
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");

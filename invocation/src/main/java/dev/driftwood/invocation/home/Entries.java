@@ -10,6 +10,7 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Suspension;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,6 +50,10 @@ class Entries {
 
     Counters counters() {
         return get(COUNTERS, Counters.parser()).orElse(Counters.getDefaultInstance());
+    }
+
+    static long stampOf(Request request) {
+        return Math.max(request.getTimeMillis(), request.getRaisedStamp());
     }
 
     Optional<Entry> named(String id) {
@@ -219,6 +224,7 @@ class Entries {
         /** Drops ended entries from the oldest on, for as long as they are expired. Returns how many. */
         int dropOldest(Predicate<Entry> expired, int atMost) {
             Counters counters = counters();
+            long leastStamp = counters.getLeastStamp();
             int dropped = 0;
             while (dropped < atMost && counters.getOldest() + dropped < counters.getMark()) {
                 // A number that was unfinished at a split may have gone with the other half.
@@ -227,12 +233,13 @@ class Entries {
                     if (!expired.test(entry.get())) {
                         break;
                     }
+                    leastStamp = Math.max(leastStamp, stampOf(entry.get().getRequest()) + 1);
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
                 }
                 dropped++;
             }
-            save(counters.toBuilder().setOldest(counters.getOldest() + dropped));
+            save(counters.toBuilder().setOldest(counters.getOldest() + dropped).setLeastStamp(leastStamp));
             return dropped;
         }
 

@@ -97,7 +97,7 @@ public final class Homes {
         return hashes;
     }
 
-    /** Granted if this very send was accepted. The verdict holds the id's entry either way. */
+    /** Granted if this very send was accepted. The verdict holds the id's entry, unless the send's stamp is too low. */
     public Verdict accept(Request request, FirstStep first) throws HomeUnreachable {
         var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
         try {

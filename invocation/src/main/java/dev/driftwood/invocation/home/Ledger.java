@@ -51,6 +51,9 @@ import java.util.function.Function;
  *       result lets the invocation fail. So a failure lists what was applied, and nothing can follow it.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every write below it is settled, so shards forget
  *       those writes and refuse them. Sequence numbers are never reused, not even when an id is.
+ *   <li><b>A send is accepted once,</b> even if a repeat of its command outlives its entry. Each send has a stamp, which is
+ *       usually its gateway's time. Home takes no stamp that is as low as one that it has forgotten. A wrong clock only
+ *       costs a second command, with a higher stamp: see {@link Send}.
  *   <li><b>A split</b> gives each entry, with its history and its number, to the half that has its id. Each half then
  *       begins a new series, and its mark speaks for that series alone. The old one has unfinished invocations in both
  *       halves, so its mark never rises again, and shards keep its last few results for good.
@@ -116,12 +119,16 @@ final class Ledger {
     /** Granted to the one send that made the entry. Every other send of the id is shown the entry. */
     private Verdict accept(Command.Accept accept) {
         Request request = accept.getRequest();
-        Entry entry = entries.named(request.getId())
-                .orElseGet(() -> entries.add(Entry.newBuilder()
-                        .setSeries(seriesOf(entries.counters()))
-                        .setRequest(request)
-                        .setRequestDigest(Digests.ofRequest(request.getCode().getFunction(), request.getArguments()))
-                        .setAttempts(1)));
+        Optional<Entry> known = entries.named(request.getId());
+        long leastStamp = entries.counters().getLeastStamp();
+        if (known.isEmpty() && Entries.stampOf(request) < leastStamp) {
+            return Verdict.newBuilder().setLeastStamp(leastStamp).build();
+        }
+        Entry entry = known.orElseGet(() -> entries.add(Entry.newBuilder()
+                .setSeries(seriesOf(entries.counters()))
+                .setRequest(request)
+                .setRequestDigest(Digests.ofRequest(request.getCode().getFunction(), request.getArguments()))
+                .setAttempts(1)));
         return entry.getRequest().getSeed() == request.getSeed()
                 ? takeFirstStep(entry, accept.getFirst())
                 : verdict(false, entry);

@@ -7,8 +7,8 @@ import java.time.Duration;
  * its leader ends.
  */
 public record Retention(Duration length) {
-    /** A record must outlast every repeat of the command that accepted it, or a repeat would accept it again. */
-    private static final Duration SHORTEST = Duration.ofSeconds(10);
+    /** No home forgets a send that is younger than this, whatever its node is set to. */
+    static final Duration SHORTEST = Duration.ofSeconds(10);
 
     private static final int MOST_PERIODS = 144;
     private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);

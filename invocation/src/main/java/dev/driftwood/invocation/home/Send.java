@@ -7,6 +7,7 @@ import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,7 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * One send of a request, at its gateway, on its way to being accepted. Thread-safe.
@@ -30,20 +31,23 @@ import java.util.function.BooleanSupplier;
  * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused.
  */
 public final class Send {
+    /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
+    public static final Duration TIME_TO_ACCEPT = Duration.ofSeconds(15);
+
     private final Homes homes;
 
     private final Request request;
-    private final BooleanSupplier isTooLate;
+    private final Supplier<Duration> age;
     private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
 
-    /** @param isTooLate whether so long has passed, as after a pause, that the request's code may have been collected */
-    public Send(Homes homes, Request request, BooleanSupplier isTooLate) {
+    /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
+    public Send(Homes homes, Request request, Supplier<Duration> age) {
         this.homes = homes;
         this.request = request;
-        this.isTooLate = isTooLate;
+        this.age = age;
     }
 
     public Request request() {
@@ -131,14 +135,31 @@ public final class Send {
             return false;
         }
         try {
-            if (isTooLate.getAsBoolean()) {
+            if (age.get().compareTo(TIME_TO_ACCEPT) >= 0) {
                 throw new HomeUnreachable(false, new NotApplied("this node was held up for too long to ask it"));
             }
-            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : homes.accept(request, first));
+            verdict.complete(first.hasBlocked() ? lookUpInstead(first.getBlocked()) : accept(first));
         } catch (HomeUnreachable | RuntimeException e) {
             verdict.completeExceptionally(e);
         }
         return true;
+    }
+
+    /**
+     * Home denies a stamp that is too low, and always will, because the send may be one that it has run and forgotten. A
+     * send that is too young for that is proposed again, with a stamp that home takes.
+     */
+    private Verdict accept(FirstStep first) throws HomeUnreachable {
+        Verdict answer = homes.accept(request, first);
+        while (!answer.hasEntry()) {
+            if (age.get().compareTo(Retention.SHORTEST) >= 0) {
+                throw new HomeUnreachable(
+                        true, new NotApplied("this node was held up, and home may have forgotten it"));
+            }
+            answer = homes.accept(
+                    request.toBuilder().setRaisedStamp(answer.getLeastStamp()).build(), first);
+        }
+        return answer;
     }
 
     private Verdict lookUpInstead(Blocked blocked) throws HomeUnreachable {

@@ -106,7 +106,7 @@ class LedgerTest {
     private Verdict accept(String id, long seed) {
         return apply(Command.newBuilder()
                 .setAccept(Command.Accept.newBuilder()
-                        .setRequest(Request.newBuilder().setId(id).setSeed(seed))));
+                        .setRequest(Request.newBuilder().setId(id).setSeed(seed).setTimeMillis(seed))));
     }
 
     private Verdict intend(long sequence) {

@@ -119,7 +119,7 @@ final class SimulatedNode implements Recovery.Runner {
     /** @param ifRefused runs if the client is told that this send will never run */
     void send(Request request, Runnable ifRefused) {
         world.time.spawn(life, () -> {
-            var send = new Send(homes, request, () -> false);
+            var send = new Send(homes, request, () -> Duration.ZERO);
             sends.put(request.getSeed(), send);
             if (isRefused(send)) {
                 world.record.refused(request);
@@ -158,7 +158,7 @@ final class SimulatedNode implements Recovery.Runner {
     private Optional<Acceptance> claim(Request request, FirstStep first) {
         world.time.sleep(world.network.latency());
         if (world.sabotage == Sabotage.LET_THE_HOLDER_PROPOSE_ACCEPTANCE && first.hasFinalWrite()) {
-            return Optional.of(new Send(homes, request, () -> false).claim(first));
+            return Optional.of(new Send(homes, request, () -> Duration.ZERO).claim(first));
         }
         for (SimulatedNode gateway : world.nodes) {
             Send send = gateway.sends.get(request.getSeed());

@@ -1,0 +1,133 @@
+package dev.driftwood.invocation.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.FinalWrite;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** Sends whose commands outlive their records. Each of them carries its function's only write. */
+class SendTest {
+    private static final String OUTPUT = "test/output";
+    private static final long NOON = 1_800_000_000_000L;
+    private static final FirstStep WHOLE_CALL = FirstStep.newBuilder()
+            .setEnding(Ending.getDefaultInstance())
+            .setFinalWrite(FinalWrite.newBuilder().setKey(OUTPUT))
+            .build();
+
+    private final Home home = new Home();
+    private Duration now = Duration.ZERO;
+    private int writes;
+
+    @Test
+    void aCommandThatArrivesAgainAfterItsRecordHasExpiredWritesNothing() {
+        send("id", NOON).claim(WHOLE_CALL);
+        home.forgetWhatHasEnded();
+
+        home.repeatEveryProposal();
+
+        assertThat(writes).isOne();
+    }
+
+    @Test
+    void aGatewayThatIsPausedBeforeItRepeatsItsProposalDoesNotRunTheCallAgain() {
+        home.pausesTheGatewayOnce = true;
+        Send send = send("id", NOON);
+
+        send.claim(WHOLE_CALL);
+
+        assertThat(writes).isOne();
+        assertThatThrownBy(send::verdict)
+                .isInstanceOfSatisfying(
+                        HomeUnreachable.class, e -> assertThat(e.mayApply()).isTrue());
+    }
+
+    @Test
+    void aSendThatWasHeldUpDoesNotRunAfterItsResendHasRunAndBeenForgotten() {
+        Send heldUp = send("id", NOON);
+        send("id", NOON + 1).claim(WHOLE_CALL);
+        home.forgetWhatHasEnded();
+
+        heldUp.claim(WHOLE_CALL);
+
+        assertThat(writes).isOne();
+    }
+
+    @Test
+    void aClockThatWasFarAheadKeepsNoLaterSendOutAndLetsNoneInTwice() {
+        send("early", NOON + Duration.ofDays(365).toMillis()).claim(WHOLE_CALL);
+        home.forgetWhatHasEnded();
+
+        assertThat(send("id", NOON).claim(WHOLE_CALL).getTookStep()).isTrue();
+        home.forgetWhatHasEnded();
+        home.repeatEveryProposal();
+
+        assertThat(writes).isEqualTo(2);
+    }
+
+    private Send send(String unique, long timeMillis) {
+        Duration arrivedAt = now;
+        Request request = Request.newBuilder()
+                .setId(InvocationIds.routed(unique, OUTPUT))
+                .setSeed(timeMillis)
+                .setTimeMillis(timeMillis)
+                .build();
+        return new Send(new Homes(home), request, () -> now.minus(arrivedAt));
+    }
+
+    private final class Home implements GroupCalls {
+        private final HomeMachine machine = new HomeMachine((_, _, _) -> OptionalLong.of(++writes));
+        private final MemoryTable table = new MemoryTable();
+        private final Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
+        private final List<ByteString> proposals = new ArrayList<>();
+        private long period;
+        boolean pausesTheGatewayOnce;
+
+        void forgetWhatHasEnded() {
+            now = now.plus(Retention.SHORTEST);
+            var expire = Command.Expire.newBuilder().setPeriod(++period).setPeriodsKept(1);
+            machine.apply(Command.newBuilder().setExpire(expire).build().toByteString(), table, context);
+        }
+
+        void repeatEveryProposal() {
+            proposals.forEach(command -> machine.apply(command, table, context));
+        }
+
+        @Override
+        public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
+                throws OutcomeUnknown {
+            proposals.add(command);
+            ByteString verdict = machine.apply(command, table, context);
+            if (pausesTheGatewayOnce) {
+                pausesTheGatewayOnce = false;
+                forgetWhatHasEnded();
+                throw new OutcomeUnknown("the reply was lost");
+            }
+            return verdict;
+        }
+
+        @Override
+        public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) {
+            return machine.query(query, table, context);
+        }
+    }
+}
