@@ -25,6 +25,7 @@ public enum FormatVersion {
     V12("020e65393a55", "A module's record says what it was prepared from"),
     V13("cb19744b1d9b", "Starved nodes say so, and the roll call asks who waits for witnesses"),
     V14("4dbcc72e5430", "Continuations carry inodes and scratch files, and look-ups carry times"),
+    V15("6e119958ae8d", "The stamps of sends, and a shard's refusal for lack of room"),
     ;
 
     private final String fingerprint;
