@@ -46,6 +46,9 @@ had worked out the position after an append too late. It then agreed on 1,500 se
 The fuzzer of host calls found a worse one. A call could now pause before it had looked at its pointers, move, and read zeros from a
 view that had been left behind. Any access by the host now fetches such a view first.
 
+A Rust program on a real cluster found one more. Its library makes the deepest folder first and relies on `ENOENT`, and we took the
+first part of its relative path for a bucket. `mkdir` now checks that the bucket exists.
+
 We also ran the tests' edge cases of single calls on Node 20's WASI. It was a poor oracle: it differs from us on 20 of about 45, such
 as undefined flags, links and which error a missing right gives, and it did not finish the cases for `poll_oneoff`. So the committed
 tests compare with Linux, and state the other errors themselves.

@@ -107,7 +107,9 @@ static void scratch(void) {
 
 /* A program that was not built by `driftwood build` believes that it works in the root. */
 static void scratch_from_the_root(void) {
-  CHECK(chdir("/") == 0 && mkdir("work", 0777) == 0);
+  CHECK(chdir("/") == 0);
+  FAILS(mkdir("work/below", 0777), ENOENT);
+  CHECK(mkdir("work", 0777) == 0 && mkdir("work/below", 0777) == 0);
   FAILS(mkdir("b", 0777), EEXIST);
   put("note", "private"), put("work/deep", "also private"), put("b/out", "stored");
   CHECK(strcmp(get("/tmp/note"), "private") == 0 && strcmp(get("/tmp/work/deep"), "also private") == 0);

@@ -9,6 +9,7 @@ import dev.driftwood.lab.host.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -129,6 +130,27 @@ class AuthorTest {
                 "--objects",
                 folder.resolve("objects").toString());
         assertThat(photos.resolve("out")).hasContent("P6\n2 1\n255\nabcghi");
+    }
+
+    @Test
+    void aLocalRunSeesAndMakesFoldersAndKnowsTheTimesOfFiles() throws IOException {
+        Path bucket = Folders.create(folder.resolve("objects/work"));
+        Folders.create(bucket.resolve("old"));
+        Files.setLastModifiedTime(Files.createFile(bucket.resolve("dated")), FileTime.fromMillis(5_000));
+        String module = build("""
+                #include <sys/stat.h>
+                #include <unistd.h>
+                int main(void) {
+                  struct stat facts;
+                  return mkdir("/work/new", 0777) || mkdir("/work/lock", 0777) || rmdir("/work/lock") || rmdir("/work/old")
+                      || stat("/work/dated", &facts) || facts.st_mtim.tv_sec != 5;
+                }""");
+
+        TERMINAL.succeeds(
+                "run", module, "{}", "--objects", folder.resolve("objects").toString());
+
+        assertThat(bucket.toFile().list()).containsExactlyInAnyOrder("dated", "new");
+        assertThat(bucket.resolve("new")).isEmptyDirectory();
     }
 
     @Test

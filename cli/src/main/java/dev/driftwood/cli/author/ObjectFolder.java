@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** A folder's files as objects in memory, so that a function keeps its versions while it changes them. */
+/** A folder's files as objects in memory, so that a function keeps its versions while it changes them. An empty folder is the object that marks one, whose name ends with a slash. */
 final class ObjectFolder {
     private static final long MAX_BYTES = 1L << 30;
 
@@ -24,12 +24,22 @@ final class ObjectFolder {
         root = folder.toRealPath();
         long bytes = 0;
         try (var paths = Files.walk(root)) {
-            for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-                bytes += Files.size(file);
-                if (bytes > MAX_BYTES) {
-                    throw new LabException(folder + " holds over 1 GiB; give the function a folder of its own");
+            for (Path path : paths.skip(1).sorted().toList()) {
+                String name = root.relativize(path).toString();
+                if (Files.isRegularFile(path)) {
+                    bytes += Files.size(path);
+                    if (bytes > MAX_BYTES) {
+                        throw new LabException(folder + " holds over 1 GiB; give the function a folder of its own");
+                    }
+                    objects.put(
+                            name,
+                            Folders.readBytes(path),
+                            Files.getLastModifiedTime(path).toMillis());
+                } else if (Files.isDirectory(path) && !name.contains("/")) {
+                    objects.createBucket(name);
+                } else if (isEmptyFolder(path)) {
+                    objects.put(name + "/", new byte[0]);
                 }
-                objects.put(root.relativize(file).toString(), Folders.readBytes(file));
             }
         }
     }
@@ -49,15 +59,27 @@ final class ObjectFolder {
 
     private void save(String key) throws IOException {
         Path file = root.resolve(key).normalize();
-        if (!file.startsWith(root) || !root.relativize(file).toString().equals(key)) {
+        Optional<byte[]> bytes = objects.get(key);
+        boolean marksAFolder = key.endsWith("/") && bytes.orElse(new byte[0]).length == 0;
+        if (!file.startsWith(root) || !key.equals(root.relativize(file) + (marksAFolder ? "/" : ""))) {
             throw new LabException("the function changed " + key + ", which no file in " + root + " can be named");
         }
-        Optional<byte[]> bytes = objects.get(key);
-        if (bytes.isPresent()) {
+        if (bytes.isPresent() && marksAFolder) {
+            Files.createDirectories(file);
+        } else if (bytes.isPresent()) {
             Files.createDirectories(file.resolveSibling(""));
             Files.write(file, bytes.get());
-        } else {
+        } else if (!marksAFolder || isEmptyFolder(file)) {
             Files.deleteIfExists(file);
+        }
+    }
+
+    private static boolean isEmptyFolder(Path path) throws IOException {
+        if (!Files.isDirectory(path)) {
+            return false;
+        }
+        try (var entries = Files.list(path)) {
+            return entries.findAny().isEmpty();
         }
     }
 }

@@ -108,6 +108,8 @@ final class BucketFileSystem implements FileSystem {
     @Override
     public void makeFolder(String name) {
         Errno.require(isKey(name) && environment.inodes.unsavedAt(name) == null, Errno.EXISTS);
+        // Some libraries make the deepest folder first, and go on to its parents only on this error.
+        Errno.require(environment.lookUps.isBucket(name.substring(0, name.indexOf('/'))), Errno.NO_ENTRY);
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
         var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
         Errno.require(environment.effects.mutate(0, () -> marker) instanceof Answer.Written, Errno.EXISTS);

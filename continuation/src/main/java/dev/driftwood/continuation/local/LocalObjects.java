@@ -17,12 +17,23 @@ import java.util.TreeMap;
 public final class LocalObjects {
     private final NavigableMap<String, Integer> current = new TreeMap<>();
     private final List<byte[]> versions = new ArrayList<>();
+    private final List<Long> times = new ArrayList<>();
 
-    /** Each with its slash. A bucket exists from its first write on. */
+    /** Each with its slash. Writing to a bucket creates it. */
     private final Set<String> buckets = new HashSet<>();
 
+    public synchronized void createBucket(String bucket) {
+        buckets.add(bucket + "/");
+    }
+
     /** The array is kept, and must not change. */
-    public synchronized Answer.Written put(String key, byte[] bytes) {
+    public Answer.Written put(String key, byte[] bytes) {
+        return put(key, bytes, 0);
+    }
+
+    /** No clock is involved, so an object has only the time that it is given here. */
+    public synchronized Answer.Written put(String key, byte[] bytes, long modifiedMillis) {
+        times.add(modifiedMillis);
         buckets.add(key.substring(0, key.indexOf('/') + 1));
         versions.add(bytes);
         current.put(key, versions.size());
@@ -57,7 +68,9 @@ public final class LocalObjects {
 
     private Answer lookUp(String key) {
         Integer version = current.get(key);
-        return version == null ? new Answer.Missing() : new Answer.Found(version, bytesOf(version).length);
+        return version == null
+                ? new Answer.Missing()
+                : new Answer.Found(version, bytesOf(version).length, times.get(version - 1));
     }
 
     private Answer list(Effect.List list) {

@@ -56,7 +56,7 @@ class FilesTest {
 
             Result result = bothWays(
                     Guests.c("random_files"),
-                    () -> objects = new LocalObjects(),
+                    () -> objects = emptyBucket(),
                     argv(root, "" + seed, mode),
                     Limits.DEFAULT);
 
@@ -183,6 +183,12 @@ class FilesTest {
 
     private Result run(String name) {
         return bothWays(FILES, () -> objects = Runs.objects(), argv(name), Limits.DEFAULT);
+    }
+
+    private static LocalObjects emptyBucket() {
+        var empty = new LocalObjects();
+        empty.createBucket("b");
+        return empty;
     }
 
     private String textOf(String key) {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Debian's SQLite, unchanged, on the JVM engine. Its virtual machine is one function, which has to be split. */
@@ -30,6 +31,11 @@ class SqliteTest {
     static void load() throws Exception {
         var runtime = new FunctionRuntime();
         sqlite = runtime.load(runtime.prepare(Files.readAllBytes(Guests.HOME.resolve("build/examples/sql.wasm"))));
+    }
+
+    @BeforeEach
+    void createBucket() {
+        objects.createBucket("data");
     }
 
     @Test
