@@ -29,6 +29,8 @@ class InterruptedMovesTest {
         leaving = cluster.node(1);
         staying = cluster.node(2);
         newcomer = cluster.node(3);
+        // Two can be restarted while the leader is down only if the voter that is leaving remains their witness.
+        cluster.spreadShardsOverFourNodes();
         cluster.settle();
         leader.append("saved");
         newcomer.holdsItsFiles = false;

@@ -143,7 +143,9 @@ final class RollbackCheck {
     }
 
     private boolean suffice(Collection<Recollection> answers, List<WitnessQuorum> quorums, ClusterMap map) {
-        if (answers.stream().anyMatch(Recollection::getProvesDowntime)) {
+        // A former witness may not know that it is no longer told of rounds.
+        if (answers.stream()
+                .anyMatch(answer -> answer.getProvesDowntime() && named.members().contains(NodeId.parse(answer.getNode())))) {
             return true;
         }
         Set<NodeId> answered = answerers(answers);

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Chooses a disk's witnesses so that they are never less available than the shards. Any choice would be safe.
@@ -29,8 +28,8 @@ import java.util.stream.Stream;
  * because they can all fail at no cost to any shard.
  *
  * <p>Of a shard that is moving, only the voters that will stay are chosen, so that the invariant holds before, during and
- * after the move. The exception is a cluster so small that this would leave fewer than three healthy witnesses. There they
- * change a moment after the voters have, since with two a restart needs both for as long as the move takes.
+ * after the move. Where only one other voter stays, the leaving one is kept until the newcomer votes, and the witnesses
+ * change while the shard has all four.
  *
  * @param silent nodes that have lately failed to answer this one
  */
@@ -51,7 +50,6 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
 
     /** Size comes before health, because a silent witness that returns may be the one that a restart needs. */
     private static final Comparator<Candidate> BEST_FIRST = comparing(Candidate::canConfirmRounds)
-            .thenComparing(Candidate::canStartWithoutOne)
             .thenComparing(Candidate::isSettled)
             .thenComparingInt(Candidate::staying)
             .thenComparingInt(Candidate::spare)
@@ -73,10 +71,6 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
             List<NodeId> nodes, boolean isSettled, int answering, int staying, int healthy, int retained, long lot) {
         boolean canConfirmRounds() {
             return answering >= WitnessQuorum.writeQuorumOf(nodes.size());
-        }
-
-        boolean canStartWithoutOne() {
-            return staying >= VOTERS_OF_A_SHARD;
         }
 
         int spare() {
@@ -149,23 +143,22 @@ record WitnessSelector(NodeId self, ClusterMap map, WitnessQuorum current, Set<N
         var seen = new HashSet<List<NodeId>>();
         return map.groups().stream()
                 .filter(group -> group.id() instanceof ShardId)
-                .flatMap(this::candidatesOf)
+                .map(this::candidateOf)
                 .sorted(MOST_PROMISING_FIRST)
                 .filter(shard -> !shard.nodes().isEmpty() && seen.add(shard.nodes()))
                 .limit(SHORTLIST)
                 .toList();
     }
 
-    /** Its other voters, and those of them that will stay. One is no choice by itself, since the shard can do without it. */
-    private Stream<Candidate> candidatesOf(Group shard) {
+    /** One voter that stays is no choice by itself, because the shard can do without it. */
+    private Candidate candidateOf(Group shard) {
         List<NodeId> others = shard.voters().stream()
                 .filter(voter -> !voter.equals(self) && map.member(voter).isPresent())
                 .toList();
         List<NodeId> staying = others.stream().filter(shard.wanted()::contains).toList();
-        return Stream.of(staying, others)
-                .distinct()
-                .filter(nodes -> nodes.size() > 1 || nodes.equals(others))
-                .map(nodes -> rate(nodes.subList(0, Math.min(nodes.size(), VOTERS_OF_A_SHARD)), nodes.equals(staying)));
+        boolean isSettled = staying.size() > 1 || staying.equals(others);
+        List<NodeId> chosen = isSettled ? staying : others;
+        return rate(chosen.subList(0, Math.min(chosen.size(), VOTERS_OF_A_SHARD)), isSettled);
     }
 
     private static List<NodeId> union(List<NodeId> first, List<NodeId> second) {
