@@ -22,13 +22,16 @@ about 95 simulated seconds, and costs 60 ms of CPU.
 
 ## What it found
 
-It found two defects. The first was in the new logic, and showed once a later change had shuffled the schedules. A node kept four witnesses, because that was more than it could
+It found three defects. The first was in the new logic, and showed once a later change had shuffled the schedules. A node kept four witnesses, because that was more than it could
 have had from shards that were not moving. The last move ended, and a rack failed 0.1 s into the change of witnesses that followed. Now only the
 voters that will stay in a moving shard are chosen. We tried an exception for clusters in which that leaves only two, so that a restart would need
 fewer answers. It silenced a node in 7 of 1,000 runs that began with three nodes, and was taken out.
 
 The second, in one run of 8,000, was older. A node that had ceased to be a witness two seconds before still gave a proof of downtime, and cleared a copy
 whose loss three witnesses knew of. A proof now counts only from a witness that the disk names.
+
+The third, in one run of 5,000, was a witness that woke from a pause on a slow disk and synced each testimony in its backlog, while the lease that depended
+on it ran out. Testimonies that arrive during a sync now share the next.
 
 It also found three places where we had claimed too much. Each was a failure of a check as we first wrote it, and each is now
 stated in [the reference](../docs/replication.md).

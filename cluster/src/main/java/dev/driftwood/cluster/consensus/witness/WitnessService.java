@@ -10,6 +10,8 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.transport.Address;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -98,8 +100,10 @@ public final class WitnessService {
     private final class Subject {
         final NodeId id;
         private final String file;
+        private final List<LongConsumer> waiting = new ArrayList<>();
         private @Nullable Testimony latest;
         private long syncedCounter;
+        private boolean isSyncing;
 
         Subject(NodeId id) {
             this.id = id;
@@ -118,20 +122,57 @@ public final class WitnessService {
             return latest;
         }
 
-        /** Calls back with the highest counter that is on the disk, once that is at least the testimony's. */
-        synchronized void keep(Testimony testimony, LongConsumer onKept) {
-            Testimony newest = testimony.getCounter() > latest().getCounter() ? testimony : latest();
-            latest = newest;
-            if (testimony.getCounter() <= syncedCounter) {
-                onKept.accept(syncedCounter);
-            } else {
-                node.sync(file, newest.toByteArray(), () -> onKept.accept(noteSynced(newest.getCounter())));
+        /**
+         * Calls back with the highest counter that is on the disk, once that is at least the testimony's. Testimonies that
+         * arrive during a sync share the next, so the backlog of a pause costs two syncs however long it is.
+         */
+        void keep(Testimony testimony, LongConsumer onKept) {
+            synchronized (this) {
+                latest = testimony.getCounter() > latest().getCounter() ? testimony : latest();
+                if (testimony.getCounter() <= syncedCounter) {
+                    onKept.accept(syncedCounter);
+                    return;
+                }
+                waiting.add(onKept);
+                if (isSyncing) {
+                    return;
+                }
+                isSyncing = true;
+            }
+            syncLatest();
+        }
+
+        private void syncLatest() {
+            Testimony newest;
+            List<LongConsumer> served;
+            synchronized (this) {
+                newest = latest();
+                served = List.copyOf(waiting);
+                waiting.clear();
+            }
+            try {
+                node.sync(file, newest.toByteArray(), () -> {
+                    if (finishSync(newest.getCounter(), served)) {
+                        syncLatest();
+                    }
+                });
+            } catch (UncheckedIOException e) {
+                abandonSync();
+                throw e;
             }
         }
 
-        private synchronized long noteSynced(long counter) {
-            syncedCounter = Math.max(syncedCounter, counter);
-            return syncedCounter;
+        /** Returns whether another sync is due. */
+        private synchronized boolean finishSync(long counter, List<LongConsumer> served) {
+            syncedCounter = counter;
+            served.forEach(onKept -> onKept.accept(counter));
+            isSyncing = !waiting.isEmpty();
+            return isSyncing;
+        }
+
+        private synchronized void abandonSync() {
+            waiting.clear();
+            isSyncing = false;
         }
     }
 }
