@@ -20,16 +20,16 @@ that end invocations which were already accepted.
 | Give up after 8 s, and send no second attempt | A failure takes three commits, and each took seconds |
 | Stop offering it leads and reporting attempts to it | 9 and 31 calls a second |
 | Read HTTP sockets once a second | Refusals alone took a third of the node's CPU. The share of the threads that read them fell from about 12 ms a second to 8 |
-| End starvation only when a spinning thread gets CPU | At 15%, a node that had shed its work looked well, took work again, and was starved again every 15 s. Other shards' calls were then late |
+| End starvation only when a spinning thread gets CPU | At 15%, a node that had shed its work looked well, took work again, and was starved again every 15 s. Other shards' calls were then late, and ISOLATED failed in two runs |
 
 ## The figures
 
 Each run is four or six minutes on an 8-core machine of its own, with three to five faults. A late outcome is one that breaks the check ANSWER.
 
-| Share of a core | Before: faults with a late outcome | While the last steps were added, in twelve runs |
-|---|---|---|
-| 0.08 to 0.15 | 1 of 2 | 1 of 29 |
-| 0.04 to 0.06 | 4 of 4 | 5 of 13 |
+| Share of a core | Before: faults with a late outcome | While the last steps were added, in twelve runs | In the end, in four runs |
+|---|---|---|---|
+| 0.08 to 0.15 | 1 of 2 | 1 of 29 | 0 of 14 |
+| 0.04 to 0.06 | 4 of 4 | 5 of 13 | 1 of 4 |
 
 The one above 0.06 was a mistake of ours. The invocation had succeeded, but its gateways would not ask a home whose breaker was open, and so its client waited
 30.4 s. They now ask a starved home.
@@ -40,7 +40,7 @@ on nodes this young, and with three starved holders a round trip to the witnesse
 ## What it costs
 
 - An invocation that needs a starved shard fails after 8 s, even one that has written, where at 15% of a core it might have succeeded in 20. Of accepted
-  invocations, 81% to 87% succeeded in these runs, against 86% and 90% before. Half of all of them read the one key that is starved.
+  invocations, 79% to 87% succeeded in these runs, against 86% and 90% before. Half of all of them read the one key that is starved.
 - On a host that is badly overloaded, a node that has just started can be taken for starved. Nine nodes starting on two shared cores showed that. It refuses clients until it gets half a core, or for 30 s.
 - A starved follower is up to 4 s behind, and takes 8 s longer to notice that its leader has died. Meanwhile a write in its group is on two replicas, not three.
 - Its replicas move only after `cluster.lost_after`, since that copies all of its data. That is too late to help the invocations above.

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedMachine {
     static final Duration USUAL_SYNC = Duration.ofMillis(10);
 
+    /** A node that has missed a move needs two rounds to choose and confirm other witnesses. */
+    private static final int TICKS_TO_CHANGE_WITNESSES = 3;
+
     enum State {
         RUNNING,
         /** Its messages wait for it. */
@@ -81,13 +84,13 @@ final class SimulatedMachine {
 
     /** Whether this process has voted under the newest map, so that only its witnesses could stop it now. */
     boolean hasKeptRunning() {
-        return state == State.RUNNING && Objects.requireNonNull(process).hasVoted;
+        return state == State.RUNNING && Objects.requireNonNull(process).ticksInTouch >= TICKS_TO_CHANGE_WITNESSES;
     }
 
     /** Its witnesses' replicas may move while it cannot choose others, which is the same as if it had been down. */
     void missChangeOfMap() {
         if (process != null) {
-            process.hasVoted = false;
+            process.ticksInTouch = 0;
         }
     }
 
@@ -127,7 +130,8 @@ final class SimulatedMachine {
         if (!mayVote()) {
             return;
         }
-        Objects.requireNonNull(process).hasVoted |= map.epoch() == cluster.map().epoch();
+        Objects.requireNonNull(process).ticksInTouch +=
+                map.epoch() == cluster.map().epoch() ? 1 : 0;
         if (!forgotten.isEmpty()) {
             assertThat(Duration.ofNanos(
                             forgotten.getLast().at() - forgotten.getFirst().at()))
@@ -180,7 +184,7 @@ final class SimulatedMachine {
         final List<Runnable> heldByPause = new ArrayList<>();
         private final Map<String, Long> syncedBy = new HashMap<>();
         final WitnessProtocol protocol = new WitnessProtocol(this);
-        boolean hasVoted;
+        int ticksInTouch;
 
         @Override
         public NodeId self() {

@@ -145,7 +145,8 @@ final class RollbackCheck {
     private boolean suffice(Collection<Recollection> answers, List<WitnessQuorum> quorums, ClusterMap map) {
         // A former witness may not know that it is no longer told of rounds.
         if (answers.stream()
-                .anyMatch(answer -> answer.getProvesDowntime() && named.members().contains(NodeId.parse(answer.getNode())))) {
+                .anyMatch(answer ->
+                        answer.getProvesDowntime() && named.members().contains(NodeId.parse(answer.getNode())))) {
             return true;
         }
         Set<NodeId> answered = answerers(answers);
