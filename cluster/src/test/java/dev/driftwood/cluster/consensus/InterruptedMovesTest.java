@@ -30,12 +30,14 @@ class InterruptedMovesTest {
         staying = cluster.node(2);
         newcomer = cluster.node(3);
         // Two can be restarted while the leader is down only if the voter that is leaving remains their witness.
+        cluster.foundAnotherShard(leader, leaving, staying);
         cluster.spreadShardsOverFourNodes();
         cluster.settle();
         leader.append("saved");
         newcomer.holdsItsFiles = false;
         cluster.want(leader, staying, newcomer);
         cluster.runUntil(() -> knowsOfTheListener(newcomer) && knowsOfTheListener(staying));
+        cluster.runUntil(() -> newcomer.witnesses().size() == 3);
     }
 
     @AfterEach

@@ -130,8 +130,10 @@ final class SimulatedMachine {
         if (!mayVote()) {
             return;
         }
-        Objects.requireNonNull(process).ticksInTouch +=
-                map.epoch() == cluster.map().epoch() ? 1 : 0;
+        if (map.epoch() == cluster.map().epoch()
+                && !protocol().confirmedWitnesses().isEmpty()) {
+            Objects.requireNonNull(process).ticksInTouch++;
+        }
         if (!forgotten.isEmpty()) {
             assertThat(Duration.ofNanos(
                             forgotten.getLast().at() - forgotten.getFirst().at()))
