@@ -72,6 +72,8 @@ standby 0.1 s afterwards. One thing is lost: a fresh report is on three disks an
   must be able to run with only the other, and so must hear from the other after a power cut.
 - While replicas move, a node in a small cluster may have fewer witnesses than usual, since [only the voters that will stay count](77-the-simulator-runs-the-witnesses.md#what-it-found).
 - A killed process can be cleared by one of three witnesses, where it was one of five.
+- **Six storage nodes that lose three at once, or are cut into halves, all stop,** as they did before. A campaign found it: 0 of 56 calls to shards with a
+  majority were on time. Running on two of five witnesses would cure it, but a start would then need four, and six nodes could no longer start without a rack of two.
 - A node that loses four of its six at once still waits for them. Both of those shards are then short of a voter, and one has no majority.
 
 Several tests had been set up with witnesses that held no shard, and one of them required that two of a shard's three voters be silenced by the loss of
