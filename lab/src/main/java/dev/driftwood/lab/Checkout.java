@@ -2,7 +2,13 @@ package dev.driftwood.lab;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.engine.Engine;
+import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.PreparedCache;
+import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.lab.host.Tool;
 import java.io.File;
 import java.io.IOException;
@@ -11,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -31,6 +38,20 @@ public final class Checkout {
     /** Shared by every cluster of this checkout, so that each function is prepared once and not at every start. */
     public static PreparedCache preparedCache() {
         return new PreparedCache(root().resolve("build/prepared"));
+    }
+
+    /** A shipped function on this engine, for running without a cluster. It is compiled once for the checkout. */
+    public static LoadedFunction loadShipped(String name, Engine engine) {
+        Path module = Objects.requireNonNull(shippedFunctions().get(name));
+        try {
+            PreparedCache cache = preparedCache();
+            var prepared = PreparedModule.parseFrom(cache.prepare(Files.readAllBytes(module)));
+            var compiled = prepared.toBuilder().putCompiled(engine.name(), cache.compile(engine, prepared));
+            return new FunctionRuntime(engine, WrittenPages.best())
+                    .load(compiled.build().toByteArray());
+        } catch (InvalidModuleException | IOException e) {
+            throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
+        }
     }
 
     /** A JVM like this one, with the same classes. */

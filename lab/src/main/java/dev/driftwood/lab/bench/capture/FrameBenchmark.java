@@ -1,13 +1,10 @@
 package dev.driftwood.lab.bench.capture;
 
-import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.memory.WrittenPages;
-import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
@@ -17,14 +14,12 @@ import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.NativeRun;
 import dev.driftwood.lab.media.Request;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -43,13 +38,7 @@ public final class FrameBenchmark {
 
     public FrameBenchmark(Engine engine, Path folder) {
         this.folder = folder;
-        Path module = Objects.requireNonNull(Checkout.shippedFunctions().get("preview"));
-        try {
-            preview = new FunctionRuntime(engine, WrittenPages.best())
-                    .load(Checkout.preparedCache().prepare(Folders.readBytes(module)));
-        } catch (InvalidModuleException | IOException e) {
-            throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
-        }
+        this.preview = Checkout.loadShipped("preview", engine);
     }
 
     /** Each of our outputs must be the native build's, and must look like ffmpeg's. */

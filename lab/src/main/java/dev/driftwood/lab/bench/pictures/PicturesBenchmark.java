@@ -1,15 +1,9 @@
 package dev.driftwood.lab.bench.pictures;
 
-import dev.driftwood.continuation.InvalidModuleException;
-import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.continuation.memory.WrittenPages;
-import dev.driftwood.continuation.prepare.PreparedCache;
-import dev.driftwood.continuation.run.FunctionRuntime;
-import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
@@ -18,14 +12,12 @@ import dev.driftwood.lab.bench.peer.Likeness;
 import dev.driftwood.lab.bench.peer.SharpTimer;
 import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.Tool;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -59,7 +51,7 @@ public final class PicturesBenchmark implements AutoCloseable {
     private final int rounds;
 
     public PicturesBenchmark(Engine engine, Path folder, int rounds) {
-        this.thumbnail = LocalRunner.inPlace(load(engine), objects);
+        this.thumbnail = LocalRunner.inPlace(Checkout.loadShipped("thumbnail", engine), objects);
         this.sharp = new SharpTimer();
         this.folder = Folders.create(folder);
         this.rounds = rounds;
@@ -149,18 +141,5 @@ public final class PicturesBenchmark implements AutoCloseable {
 
     private static String nameOf(Path photo) {
         return String.valueOf(photo.getFileName());
-    }
-
-    private static LoadedFunction load(Engine engine) {
-        Path module = Objects.requireNonNull(Checkout.shippedFunctions().get("thumbnail"));
-        try {
-            PreparedCache cache = Checkout.preparedCache();
-            var prepared = PreparedModule.parseFrom(cache.prepare(Folders.readBytes(module)));
-            var compiled = prepared.toBuilder().putCompiled(engine.name(), cache.compile(engine, prepared));
-            return new FunctionRuntime(engine, WrittenPages.best())
-                    .load(compiled.build().toByteArray());
-        } catch (InvalidModuleException | IOException e) {
-            throw new LabException("cannot prepare " + module + ": " + e.getMessage(), e);
-        }
     }
 }
