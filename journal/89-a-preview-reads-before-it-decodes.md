@@ -45,6 +45,11 @@ the 20 that differed at 8 kHz, and they agreed at their full rate. Five had anot
 the rest were refused: most as truncated, which they are. `probe` agreed with ffprobe on 811 of the 860 files that ffprobe
 reads. It refused nine, mostly MP3 of a few frames. The other differences were estimated lengths, and headers that lie or say nothing.
 
+The WebAssembly modules then ran on all of those files, and on 30,000 copies with a few bytes changed or the end cut off.
+None took more than 3 s. One fault showed only there: dav1d needs more than the SDK's 256 KiB of stack for real AV1, and trapped,
+which the tests' quickly encoded clips had never made it do. With a larger stack nothing trapped. Three clips that the native
+build decodes are refused: two damaged ones, and a WebM file whose index is off by one byte.
+
 ## One parser for everything
 
 Sound now goes through FFmpeg's demuxers and decoders too, so our WAV parser and libFLAC are gone. FFmpeg skips damage where

@@ -29,6 +29,8 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [39](39-a-thumbnail-skips-what-it-does-not-need.md) | What does the sandbox cost a thumbnail? | Little. A decoder that skips detail gained far more |
 | [60](60-a-loop-is-checked-before-it-starts.md) | And what does it cost other code? | A third and more, until checks were made together and before each loop |
 | [89](89-a-preview-reads-before-it-decodes.md) | How is a preview always the frame that was asked for? | It chooses from the packets before it decodes any. Real files found five more faults |
+| [90](90-loops-that-stand-in-for-assembly.md) | Can scalar C keep up with FFmpeg's assembly? | Nearly, for H.264 and HEVC, with 440 lines of loops that vectorise. Not for VP9 and AV1 |
+| [91](91-guests-stay-without-simd.md) | Should guests have WebAssembly SIMD? | No. It gained a quarter at most, and lost on two workloads of three |
 | [12](12-a-progressive-jpeg-keeps-only-its-averages.md) | How does a huge progressive JPEG fit in memory? | Only each block's average is kept |
 | [86](86-a-jpeg-is-decoded-at-any-number-of-eighths.md) | How is a JPEG fast at every size, without SIMD? | Only the wanted frequencies are kept, laid out so that plain loops transform them |
 | [84](84-colours-are-converted-once-the-picture-is-small.md) | What happens to a colour profile? | The picture is converted to sRGB once it is small |
