@@ -76,12 +76,16 @@ public final class Journey {
         return new Journey(here, luggage.getRequest().getCode().getHash(), luggage, continuationBytes);
     }
 
-    /** For a task, which sets out from where its parent is now. */
+    /**
+     * For a task, which sets out from where its parent is now. It goes on counting its parent's legs, or its first read of a
+     * large object would be forecast from the parent's first read of a tiny one, at a thousand times its cost.
+     */
     public Journey branch(TaskOrder order) {
         long now = elapsedMicros();
         Luggage start = Luggage.newBuilder()
                 .setTask(order)
                 .setLeg(Leg.TASK.pack())
+                .putAllLegsBegun(legsBegun)
                 .setElapsedMicros(now)
                 .setReportedAtMicros(now)
                 .build();
