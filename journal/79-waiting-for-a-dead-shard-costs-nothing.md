@@ -46,6 +46,9 @@ These were decided by argument, and not built.
   homes had suspended more than they could finish, and some failed after writing. It is now charged the whole expected cost, against 2 s.
 - By reading: a function that writes a new key every few milliseconds always had an unanswered probe of its latest shard, and so could
   never be failed. A write is now probed only once it has stood for a second.
+- A campaign found that two outages of a *home*, of 15 s and 9 s, added up on one invocation's clock. It had written, and was failed in the very second
+  that its home returned. Setting its age back would be wrong, since a log also stalls on a slow disk, where the promised 30 s keep running. It
+  now gets one last try of 4 s, which is about what failing it would have taken.
 
 ## What it costs
 

@@ -225,13 +225,14 @@ public final class Recovery {
         int attempts = invocation.attempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean needsAttempt = isUnblocked && now() - watch.heardAt >= quiet.toNanos();
+        boolean hasWrittenAndCanGoOn = isUnblocked && invocation.intents() > 0;
 
         if (invocation.closing().isPresent()) {
             handle(
                     watch,
                     invocation,
                     () -> close(invocation, invocation.closing().orElseThrow()));
-        } else if (watch.age().compareTo(limit) >= 0) {
+        } else if (watch.age().compareTo(limit) >= 0 && !(hasWrittenAndCanGoOn && watch.takeLastTry())) {
             String why = "it could not be finished within " + limit.toSeconds() + " s: "
                     + invocation
                             .blocked()

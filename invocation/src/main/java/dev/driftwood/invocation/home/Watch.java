@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 
 /** What one replica has seen of one unfinished invocation. Its {@link Recovery} guards it. */
@@ -18,6 +19,11 @@ final class Watch {
 
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final long STALL_NANOS = ShardCircuitBreaker.OUTAGE.toNanos();
+
+    /** Short, because a log may also stall while it has a majority, and the promised time is then still running. */
+    private static final long LAST_TRY_NANOS = Duration.ofSeconds(4).toNanos();
+
     long heardAt;
     boolean isBeingHandled;
     boolean wasEvicted;
@@ -28,12 +34,15 @@ final class Watch {
     private long loggedAt;
     private int intents = -1;
     private long intendedAt;
+    private long lastTryEndsAt;
+    private boolean hasBegunLastTry;
 
     Watch(long now) {
         heardAt = now;
         seenAt = now;
         loggedAt = now;
         intendedAt = now - RECENT_NANOS;
+        lastTryEndsAt = now;
     }
 
     void seeIntents(int count, long now) {
@@ -56,6 +65,22 @@ final class Watch {
         long timed = isResumed ? 0 : ageNanos + (now - seenAt);
         ageNanos = Math.clamp(timed, loggedNanos, loggedNanos + lead);
         seenAt = now;
+        if (isLogStalled() && !hasBegunLastTry) {
+            lastTryEndsAt = now + LAST_TRY_NANOS;
+        }
+    }
+
+    /**
+     * For an invocation whose time has run out: whether that is because its home's log has been standing still, until a moment
+     * ago or until now. If so it may try for a little longer, but only once.
+     */
+    boolean takeLastTry() {
+        hasBegunLastTry |= !isLogStalled();
+        return lastTryEndsAt - seenAt > 0;
+    }
+
+    private boolean isLogStalled() {
+        return seenAt - loggedAt >= STALL_NANOS;
     }
 
     Duration age() {

@@ -31,6 +31,29 @@ class WatchTest {
     }
 
     @Test
+    void whenTwoOutagesOfItsHomeHaveUsedItsTimeItGetsOneLastTry() {
+        watch.see(Duration.ZERO, ofSeconds(15).toNanos());
+        watch.see(ofSeconds(14), ofSeconds(17).toNanos());
+        watch.see(ofSeconds(14), ofSeconds(26).toNanos());
+        assertThat(watch.age()).isGreaterThan(Recovery.TIME_LIMIT);
+        assertThat(watch.takeLastTry()).as("while the log stands still").isTrue();
+
+        watch.see(ofSeconds(23), ofSeconds(27).toNanos());
+        assertThat(watch.takeLastTry()).as("just after it has moved again").isTrue();
+
+        watch.see(ofSeconds(23), ofSeconds(40).toNanos());
+        assertThat(watch.takeLastTry()).as("in a third outage").isFalse();
+    }
+
+    @Test
+    void timeThatRanOutWithAHealthyHomeEarnsNoLastTry() {
+        for (int second = 1; second <= 22; second++) {
+            watch.see(ofSeconds(second - 1), ofSeconds(second).toNanos());
+        }
+        assertThat(watch.takeLastTry()).isFalse();
+    }
+
+    @Test
     void aLongElectionCountsInFull() {
         watch.see(Duration.ZERO, ofSeconds(12).toNanos());
         assertThat(watch.age()).isEqualTo(ofSeconds(12));
