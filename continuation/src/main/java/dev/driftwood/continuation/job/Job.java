@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -40,12 +41,23 @@ public final class Job implements AutoCloseable {
     private final List<JobMemory.Lease> leases = new ArrayList<>();
     private long leasedBytes;
 
+    /** For how long its commands may run, and have run, in all. Runs that were killed and repeated count too. */
+    private final Duration totalLimit;
+
+    private Duration totalTime = Duration.ZERO;
+
     public Job() throws IOException {
         this(JobMemory.UNBUDGETED);
     }
 
+    /** Only each command has a time limit. */
     public Job(JobMemory memory) throws IOException {
+        this(memory, ChronoUnit.FOREVER.getDuration());
+    }
+
+    public Job(JobMemory memory, Duration totalLimit) throws IOException {
         this.memory = memory;
+        this.totalLimit = totalLimit;
     }
 
     public Path file(String name) {
@@ -107,6 +119,10 @@ public final class Job implements AutoCloseable {
             throws IOException, InvalidModuleException, InterruptedException {
         try (var processes = new ProcessTree(command)) {
             for (long samples = limit.dividedBy(SAMPLE_INTERVAL); samples > 0; samples--) {
+                totalTime = totalTime.plus(SAMPLE_INTERVAL);
+                if (totalTime.compareTo(totalLimit) > 0) {
+                    throw tooSlow(totalLimit);
+                }
                 if (processes.root().waitFor(SAMPLE_INTERVAL)) {
                     return OptionalInt.of(processes.root().exitValue());
                 }
@@ -118,8 +134,12 @@ public final class Job implements AutoCloseable {
                     return OptionalInt.empty();
                 }
             }
-            throw new InvalidModuleException("it takes over " + limit.toMinutes() + " minutes to prepare");
+            throw tooSlow(limit);
         }
+    }
+
+    private static InvalidModuleException tooSlow(Duration limit) {
+        return new InvalidModuleException("it takes over " + limit.toMinutes() + " minutes to prepare");
     }
 
     private void awaitLease(long bytes, Duration patience) throws InterruptedException, JobMemory.Unavailable {

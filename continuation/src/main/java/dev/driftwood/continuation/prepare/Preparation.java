@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import run.endive.wasm.WasmModule;
 import run.endive.wasm.types.DataSegment;
 import run.endive.wasm.types.MemoryLimits;
@@ -40,6 +41,9 @@ public final class Preparation {
 
     /** Every node that runs the function parses these on its heap. They take about eight bytes for each function. */
     private static final int MAX_DECLARATION_BYTES = 512 << 10;
+
+    /** For all the steps and their repeats together, since other deployments may be waiting for this one's thread. */
+    private static final Duration TIME_LIMIT = Job.TIME_LIMIT.multipliedBy(2);
 
     private static final String MODULE = "module.wasm";
     private static final String PLAIN = "plain.wasm";
@@ -85,12 +89,17 @@ public final class Preparation {
     private Preparation() {}
 
     public static byte[] inOwnProcesses(byte[] wasm, JobMemory memory) throws InvalidModuleException, IOException {
-        return prepare(wasm, memory, Preparation::runInChildJvm);
+        return inOwnProcesses(wasm, memory, TIME_LIMIT);
+    }
+
+    static byte[] inOwnProcesses(byte[] wasm, JobMemory memory, Duration limit)
+            throws InvalidModuleException, IOException {
+        return prepare(wasm, memory, limit, Preparation::runInChildJvm);
     }
 
     /** Only for modules that are trusted not to exhaust this JVM. */
     public static byte[] inThisProcess(byte[] wasm) throws InvalidModuleException, IOException {
-        return prepare(wasm, JobMemory.UNBUDGETED, (step, job) -> run(step, job.file("")));
+        return prepare(wasm, JobMemory.UNBUDGETED, TIME_LIMIT, (step, job) -> run(step, job.file("")));
     }
 
     /** The other end of {@link #runInChildJvm}. */
@@ -103,12 +112,12 @@ public final class Preparation {
         }
     }
 
-    private static byte[] prepare(byte[] wasm, JobMemory memory, StepRunner steps)
+    private static byte[] prepare(byte[] wasm, JobMemory memory, Duration limit, StepRunner steps)
             throws InvalidModuleException, IOException {
         if (wasm.length > MAX_MODULE_BYTES) {
             throw new InvalidModuleException("it is larger than " + (MAX_MODULE_BYTES >> 20) + " MiB");
         }
-        try (var job = new Job(memory)) {
+        try (var job = new Job(memory, limit)) {
             Files.write(job.file(MODULE), wasm);
             steps.run(Step.INSPECT, job);
             Asyncify.apply(job, job.file(PLAIN), job.file(PAUSABLE));

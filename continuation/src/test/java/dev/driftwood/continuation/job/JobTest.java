@@ -82,6 +82,22 @@ class JobTest {
     }
 
     @Test
+    void aCommandThatNeverEndsIsKilledAndTheModuleIsRefused() throws Exception {
+        var budget = new Budget(1000 * MIB, _ -> true);
+        try (var job = new Job(budget)) {
+            var command = new ProcessBuilder("sleep", "987");
+
+            assertThatThrownBy(() -> job.run(command, Duration.ofMillis(100)))
+                    .isInstanceOf(InvalidModuleException.class)
+                    .hasMessageContaining("minutes to prepare");
+        }
+
+        assertThat(ProcessHandle.current().children())
+                .noneMatch(child -> child.info().commandLine().orElse("").endsWith("sleep 987"));
+        assertThat(budget.heldBytes).isZero();
+    }
+
+    @Test
     void aModuleIsNotBlamedWhenOthersHaveTheMemory() throws Exception {
         try (var job = new Job(new Budget(1000 * MIB, _ -> false))) {
             assertThatThrownBy(() -> job.run(script(job), Duration.ZERO)).isInstanceOf(JobMemory.Unavailable.class);

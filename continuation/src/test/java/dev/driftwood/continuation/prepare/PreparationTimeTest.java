@@ -1,0 +1,21 @@
+package dev.driftwood.continuation.prepare;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.driftwood.continuation.Guests;
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.job.JobMemory;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PreparationTimeTest {
+    /** Each step is far within its own limit. */
+    @Test
+    void aModuleIsRefusedOnceItsStepsTogetherHaveTakenTooLong() throws Exception {
+        byte[] wasm = Guests.assemble("(module (memory 1) (func (export \"_start\")))");
+
+        assertThatThrownBy(() -> Preparation.inOwnProcesses(wasm, JobMemory.UNBUDGETED, Duration.ofMillis(40)))
+                .isInstanceOf(InvalidModuleException.class)
+                .hasMessageContaining("minutes to prepare");
+    }
+}
