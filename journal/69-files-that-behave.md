@@ -29,13 +29,22 @@ that fails after closing a file still saves it. And a conflict cannot be an erro
 better anyway, since few programs check `close`.
 
 `O_EXCL` is both how temporary names are made and how locks are taken. Creating the object at once would make the first three writes.
-So it is also delayed, but only until the next look-up or write.
+So it is also delayed, but only until the next look-up or write. A review found a gap in that: unlinking a lock that was still
+open cancelled its creation, and a file that had been closed under it was then saved without it. Unlinking now saves both first.
 
 ## The working directory
 
 WASI's C library passes the same string for `out` as for `/out`. `driftwood build` therefore sets the library's own working directory.
-For other programs, a name in the root that cannot be a bucket means `/tmp`. A misspelt bucket after `mkdir -p` is then not an error,
-which we accepted as the price of relative folders.
+For other programs, a file in the root means one in `/tmp`. At first a folder there did too, unless it was a bucket. But then
+`mkdir -p` of a misspelt bucket succeeded, and the output was lost without an error. The host cannot tell that from a relative
+folder, so both now fail.
+
+## A missing file does not list
+
+At first every name that was not an object was listed, in case it was a folder. That made a failed `fopen` depend on every shard.
+Opening now answers from the one key, at the price of `ENOENT` for a folder that is opened as a file. `stat` still lists, since that
+is how programs ask whether something is a folder. We tried the same for `unlink`, and took it back: the C library's `remove` tries
+`rmdir` only after `EISDIR`, so it reported a folder as missing and left it there.
 
 ## What the tests found
 

@@ -108,12 +108,41 @@ static void scratch(void) {
 /* A program that was not built by `driftwood build` believes that it works in the root. */
 static void scratch_from_the_root(void) {
   CHECK(chdir("/") == 0);
-  FAILS(mkdir("work/below", 0777), ENOENT);
-  CHECK(mkdir("work", 0777) == 0 && mkdir("work/below", 0777) == 0);
+  CHECK(mkdir("tmp/work", 0777) == 0);
   FAILS(mkdir("b", 0777), EEXIST);
-  put("note", "private"), put("work/deep", "also private"), put("b/out", "stored");
-  CHECK(strcmp(get("/tmp/note"), "private") == 0 && strcmp(get("/tmp/work/deep"), "also private") == 0);
+  put("note", "private"), put("b/out", "stored");
+  CHECK(strcmp(get("/tmp/note"), "private") == 0);
   list(".");
+}
+
+static void misspelt_bucket(void) {
+  FAILS(mkdir("/photso/small", 0777), ENOENT);
+  FAILS(mkdir("/photso", 0777), EACCES);
+  CHECK(mkdir("/tmp/photso", 0777) == 0);
+  FAILS(mkdir("/photso/small", 0777), ENOENT);
+  put("/photso/out", "meant for a bucket");
+  FAILS(stat("/tmp/photso/out", &facts), ENOENT);
+}
+
+static void files_without_folders(void) {
+  FAILS(open("/b/in/missing", O_RDONLY), ENOENT);
+  FAILS(open("/b/in/missing", O_RDWR), ENOENT);
+  const char *modes[] = {"w", "wx", "a", "a+"};
+  for (int i = 0; i < 4; i++) {
+    char path[20];
+    sprintf(path, "/b/made/%s", modes[i]);
+    FILE *file = fopen(path, modes[i]);
+    CHECK(file && fputs("text", file) >= 0 && fclose(file) == 0);
+  }
+  /* The usual way to replace a file safely ends by syncing its folder. */
+  put("/b/made/part", "text");
+  CHECK(rename("/b/made/part", "/b/made/whole") == 0 && fsync(open("/b/made", O_RDONLY)) == 0);
+}
+
+static void write_under_an_open_lock(void) {
+  CHECK(open("/b/lock", O_WRONLY | O_CREAT | O_EXCL) >= 0);
+  put("/b/out", "guarded");
+  CHECK(unlink("/b/lock") == 0);
 }
 
 static void fill_scratch(void) {
@@ -139,9 +168,12 @@ static void prefixes(void) {
   FAILS(rmdir("/b/one"), ENOTDIR);
   FAILS(rmdir("/b"), EBUSY);
   FAILS(unlink("/b/tree"), EISDIR);
+  FAILS(remove("/b/tree"), ENOTEMPTY);
   FAILS(rename("/b/tree", "/b/other"), EXDEV);
   FAILS(open("/b/one", O_RDONLY | O_DIRECTORY), ENOTDIR);
-  FAILS(open("/b/tree", O_WRONLY), EISDIR);
+  FAILS(open("/b/tree", O_WRONLY), ENOENT);
+  FAILS(open("/b/tree/", O_WRONLY), EISDIR);
+  CHECK(open("/b/tree/", O_RDONLY) >= 0 && open("/b/tree", O_RDONLY | O_DIRECTORY) >= 0);
   CHECK(unlink("/b/tree/deep/leaf") == 0 && rmdir("/b/tree/deep") == 0 && rmdir("/b/tree") == 0);
   FAILS(rmdir("/b/tree"), ENOENT);
 }
@@ -272,7 +304,8 @@ int main(int argc, char **argv) {
     const char *name;
     void (*run)(void);
   } cases[] = {CASE(append_and_truncate), CASE(unlink_while_open), CASE(rename_temporary), CASE(fail_after_closing),
-               CASE(write_view_after_closing), CASE(fork_after_closing),
+               CASE(write_view_after_closing), CASE(fork_after_closing), CASE(misspelt_bucket),
+               CASE(files_without_folders), CASE(write_under_an_open_lock),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};

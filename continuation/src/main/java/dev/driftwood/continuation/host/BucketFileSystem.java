@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Making a folder writes an empty object under its name and a slash, as S3's tools do, on the condition that there is
  * none. So it is exclusive across invocations, and programs such as SQLite can use it as a lock.
+ *
+ * <p>Only a listing can find out whether a folder exists, and a listing needs every shard. So opening a name
+ * as a file does not find out, and reports a folder that this run knows nothing of as missing.
  */
 final class BucketFileSystem implements FileSystem {
     /** Far deeper than any tree that a program removes from the leaves up. */
@@ -94,11 +97,14 @@ final class BucketFileSystem implements FileSystem {
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
         Inode unsaved = environment.inodes.unsavedAt(name);
+        // It may be a lock that has not been created yet. Files that were closed under it need it to be.
+        environment.writeBehind.beforeEffect(unsaved);
         // Nothing of a file that was created exclusively has reached the store, and what is there is not this file.
         ObjectStatus object = unsaved != null && unsaved.isExclusive ? null : environment.lookUps.stat(name, unsaved);
         if (object != null && !object.isSurelyMissing()) {
             environment.effects.perform(new Effect.Delete(name, new Condition.Always()));
         } else if (unsaved == null) {
+            // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
         unlinkFilesAt(name, object == null ? null : object.ifPermitted());
@@ -107,7 +113,10 @@ final class BucketFileSystem implements FileSystem {
 
     @Override
     public void makeFolder(String name) {
-        Errno.require(isKey(name) && environment.inodes.unsavedAt(name) == null, Errno.EXISTS);
+        if (!isKey(name)) {
+            throw new Errno.Raised(isFolder(name) ? Errno.EXISTS : Errno.NO_ACCESS);
+        }
+        Errno.require(environment.inodes.unsavedAt(name) == null, Errno.EXISTS);
         // Some libraries make the deepest folder first, and go on to its parents only on this error.
         Errno.require(environment.lookUps.isBucket(name.substring(0, name.indexOf('/'))), Errno.NO_ENTRY);
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
@@ -236,7 +245,11 @@ final class BucketFileSystem implements FileSystem {
         }
         ObjectStatus object =
                 mode.truncate() ? environment.lookUps.stat(key, null) : environment.lookUps.open(key, null);
-        if (object.ifPermitted() == null && !mode.create() && isFolder(key)) {
+        // A name outside the grants ends the invocation unless it is a folder that leads to one, so that is worth
+        // asking.
+        if (object.ifPermitted() == null
+                && !mode.create()
+                && (object.isHidden() ? isFolder(key) : isKnownFolder(key))) {
             return null;
         }
         Answer.Found found = object.orFail();
@@ -277,9 +290,12 @@ final class BucketFileSystem implements FileSystem {
         if (!isKey(name)) {
             return name.isEmpty() || environment.lookUps.isBucket(name);
         }
-        return emptiedFolders.contains(name)
-                || !localNamesIn(name).isEmpty()
-                || environment.lookUps.folder(name).exists();
+        return isKnownFolder(name) || environment.lookUps.folder(name).exists();
+    }
+
+    /** Without asking the store. */
+    private boolean isKnownFolder(String name) {
+        return emptiedFolders.contains(name) || !localNamesIn(name).isEmpty();
     }
 
     private void keepParentOf(String name) {

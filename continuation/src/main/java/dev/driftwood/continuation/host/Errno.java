@@ -3,6 +3,7 @@ package dev.driftwood.continuation.host;
 /** WASI's error numbers. */
 final class Errno {
     static final int SUCCESS = 0;
+    static final int NO_ACCESS = 2;
     static final int BAD_DESCRIPTOR = 8;
     static final int BUSY = 10;
     static final int EXISTS = 20;

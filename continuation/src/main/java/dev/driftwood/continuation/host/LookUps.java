@@ -33,6 +33,10 @@ final class LookUps {
                     : null;
         }
 
+        boolean isHidden() {
+            return answer.hasRejected();
+        }
+
         boolean isSurelyMissing() {
             return !answer.getFound() && !answer.hasRejected();
         }

@@ -8,18 +8,17 @@ import java.util.List;
  * Says where a path leads. The root holds the buckets that the function may see, and {@code tmp}.
  *
  * <p>{@code /tmp} is also the working directory, but WASI has no such thing. Most C libraries hand the host the same
- * string for {@code out.txt} as for {@code /out.txt}. So a name in the root that cannot be an object's is taken to mean
- * the scratch folder: any file, and any folder that is not a bucket.
+ * string for {@code out.txt} as for {@code /out.txt}. So a file in the root, which cannot be an object, is taken to be
+ * in the scratch folder. A folder there never is: it may be a misspelt bucket, and what is written to it would be lost.
  */
 final class Namespace {
     /** @param mustBeFolder whether the path ended with a slash */
     record Location(FileSystem fileSystem, String name, boolean mustBeFolder) {}
 
-    /** What the call will make, if the path names nothing yet. */
+    /** Whether the call will make a file, if the path names nothing yet. */
     enum Creating {
         NOTHING,
-        FILE,
-        FOLDER
+        FILE
     }
 
     final ScratchFileSystem scratch;
@@ -58,7 +57,7 @@ final class Namespace {
         String name = String.join("/", parts);
         Errno.require(name.length() < SdkCalls.MAX_KEY_BYTES, Errno.NAME_TOO_LONG);
         boolean mustBeFolder = path.endsWith("/") || path.endsWith("/.");
-        if (!parts.isEmpty() && !parts.getFirst().equals(ScratchFileSystem.ROOT) && meansScratch(parts, creating)) {
+        if (meansScratch(name, creating)) {
             worksInRoot |= creating != Creating.NOTHING;
             name = ScratchFileSystem.ROOT + "/" + name;
         }
@@ -76,22 +75,19 @@ final class Namespace {
         }
         var names = new ArrayList<>(List.of(ScratchFileSystem.ROOT + "/"));
         if (worksInRoot) {
-            names.addAll(scratch.namesIn(ScratchFileSystem.ROOT));
+            scratch.namesIn(ScratchFileSystem.ROOT).stream()
+                    .filter(name -> !name.endsWith("/"))
+                    .forEach(names::add);
         }
         return names;
     }
 
-    /** A bucket is never hidden by a scratch folder of the same name, nor are its objects by a scratch file. */
-    private boolean meansScratch(List<String> parts, Creating creating) {
-        Inode entry = environment.inodes.inScratch(ScratchFileSystem.ROOT + "/" + parts.getFirst());
-        boolean isInRoot = parts.size() == 1;
-        if (entry != null && !entry.isFolder) {
-            return isInRoot;
+    /** Only a name directly in the root, so a bucket's objects are never hidden by a scratch file. */
+    private boolean meansScratch(String name, Creating creating) {
+        if (name.isEmpty() || name.contains("/") || name.equals(ScratchFileSystem.ROOT)) {
+            return false;
         }
-        if (entry == null && isInRoot && creating == Creating.FILE) {
-            return true;
-        }
-        boolean mayBeScratch = entry != null || (isInRoot && creating == Creating.FOLDER);
-        return mayBeScratch && !environment.lookUps.isBucket(parts.getFirst());
+        Inode entry = environment.inodes.inScratch(ScratchFileSystem.ROOT + "/" + name);
+        return entry == null ? creating == Creating.FILE : !entry.isFolder;
     }
 }

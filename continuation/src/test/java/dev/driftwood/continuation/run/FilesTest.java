@@ -134,8 +134,34 @@ class FilesTest {
 
         assertThat(stdout(result)).isEqualTo("b tmp ");
         assertThat(writtenKeys(result)).isEmpty();
-        assertThat(stdout(fromTheRoot)).isEqualTo("b note tmp work ");
+        assertThat(stdout(fromTheRoot)).isEqualTo("b note tmp ");
         assertThat(writtenKeys(fromTheRoot)).containsExactly("b/out");
+    }
+
+    @Test
+    void aPathInAMisspeltBucketNeverLeadsToTheScratchFolder() {
+        Result result = run("misspelt_bucket");
+
+        assertThat(stdout(result)).isEmpty();
+        assertThat(writtenKeys(result)).containsExactly("photso/out");
+    }
+
+    /** A listing asks every shard, so it waits for any that is down. */
+    @Test
+    void creatingFilesAndMissingOnesNeedNoListing() {
+        Result result = run("files_without_folders");
+
+        assertThat(stdout(result)).isEmpty();
+        assertThat(result.effects()).noneMatch(Effect.List.class::isInstance);
+    }
+
+    @Test
+    void aLockThatIsUnlinkedWhileOpenIsHeldDuringTheWritesBeforeThat() {
+        Result result = run("write_under_an_open_lock");
+
+        assertThat(stdout(result)).isEmpty();
+        assertThat(writtenKeys(result)).containsExactly("b/lock", "b/out", "b/lock");
+        assertThat(objects.get("b/lock")).isEmpty();
     }
 
     @Test
