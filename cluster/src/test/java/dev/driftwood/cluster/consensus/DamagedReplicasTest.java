@@ -75,7 +75,8 @@ class DamagedReplicasTest {
                 damaged.append("filler" + " ".repeat(512 << 10));
             }
             Gates.flush(damaged.replica().orElseThrow());
-            overwrite(damaged, ".sst");
+            // Damage to a table that a compaction has read already, and is about to delete, would never be found.
+            overwrite(damaged, Gates.compactToOneTable(damaged.replica().orElseThrow()));
             cluster.want(damaged, cluster.node(1), newcomer);
 
             cluster.settle();

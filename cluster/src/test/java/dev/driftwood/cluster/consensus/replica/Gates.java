@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import org.apache.ratis.server.RaftServer;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Lets tests in other packages cut one replica off from its group's log. */
 public final class Gates {
@@ -28,6 +31,15 @@ public final class Gates {
     /** Puts all of its state in a table's file. */
     public static void flush(Replica replica) throws NotApplied {
         ((LocalReplica) replica).state().flush();
+    }
+
+    /** Returns the name of the table's file. */
+    public static String compactToOneTable(Replica replica) throws ReflectiveOperationException, RocksDBException {
+        Field field = State.class.getDeclaredField("db");
+        field.setAccessible(true);
+        var db = (RocksDB) field.get(((LocalReplica) replica).state());
+        db.compactRange();
+        return db.getLiveFilesMetaData().getFirst().fileName();
     }
 
     public static void discard(GroupId group, Path folder, LogPosition end) throws IOException {
