@@ -44,6 +44,8 @@ These were decided by argument, and not built.
   returned waited 5.1 s behind the resumed backlog. It is now charged what whole invocations of that function usually cost.
 - **A suspension was first charged what the function had computed so far,** against 3 s for each home. After an outage of an hour,
   homes had suspended more than they could finish, and some failed after writing. It is now charged the whole expected cost, against 2 s.
+- **A replay's commits were first charged 20 ms.** After a real outage of 20 minutes at 100 calls a second, on 12 nodes that shared 8 cores, 251 suspended
+  invocations ran out of time once their shard was back. They write several keys each, and the returning nodes are cold. The charge is now 80 ms, which is a guess with slack.
 - By reading: a function that writes a new key every few milliseconds always had an unanswered probe of its latest shard, and so could
   never be failed. A write is now probed only once it has stood for a second.
 - A campaign found that two outages of a *home*, of 15 s and 9 s, added up on one invocation's clock. It had written, and was failed in the very second

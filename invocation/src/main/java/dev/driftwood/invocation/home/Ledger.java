@@ -70,8 +70,8 @@ final class Ledger {
     /** All that is suspended falls due together, so a home suspends no more than a node can then finish in time. */
     private static final long MAX_SUSPENDED_MICROS = 2_000_000;
 
-    /** About what the commits of a replay cost, beside the function itself. */
-    private static final long REPLAY_OVERHEAD_MICROS = 20_000;
+    /** What the commits of a replay with several writes cost, beside the function itself, while nodes are cold. */
+    private static final long REPLAY_OVERHEAD_MICROS = 80_000;
 
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
