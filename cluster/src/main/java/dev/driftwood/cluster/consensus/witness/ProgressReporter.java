@@ -312,11 +312,11 @@ final class ProgressReporter {
     }
 
     private boolean isAnswering(NodeId witness) {
-        return link(witness).isAnswering(node.nanoTime());
+        return link(witness).isAnsweringByEitherRoute(node.nanoTime());
     }
 
     private boolean isWell(NodeId witness) {
-        return isAnswering(witness) && !link(witness).isStarved;
+        return link(witness).isAnswering(node.nanoTime()) && !link(witness).isStarved;
     }
 
     private boolean isReachable(NodeId witness) {

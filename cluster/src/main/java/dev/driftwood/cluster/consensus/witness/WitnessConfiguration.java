@@ -92,7 +92,8 @@ record WitnessConfiguration(
     /**
      * Makes the proposed witnesses current, if no change is under way and their answers show that they are better.
      *
-     * @param isWell answering, and not starved of CPU
+     * @param isAnswering directly or through a relay
+     * @param isWell answering directly, and not starved of CPU
      */
     Optional<WitnessConfiguration> switched(Predicate<NodeId> isAnswering, Predicate<NodeId> isWell) {
         if (proposal == null || !outgoing.isEmpty() || proposed().addresses().equals(current.addresses())) {

@@ -32,6 +32,7 @@ final class WitnessLink {
     static final class Route {
         private long sentCounter;
         private long sentAt;
+        private long confirmedCounter;
         private boolean isBusy;
         private boolean isFailing;
         private long failingSince;
@@ -51,6 +52,7 @@ final class WitnessLink {
             if (!wasConfirmed && !isFailing) {
                 failingSince = sentAt;
             }
+            confirmedCounter = wasConfirmed ? sentCounter : confirmedCounter;
             isBusy = false;
             isFailing = !wasConfirmed;
         }
@@ -62,6 +64,14 @@ final class WitnessLink {
 
     boolean isAnswering(long now) {
         return confirmed > 0 && direct.isWorking(now);
+    }
+
+    /** The relay is used only while it is needed, so its last answer counts only until a later round goes without it. */
+    boolean isAnsweringByEitherRoute(long now) {
+        return isAnswering(now)
+                || (relayed.confirmedCounter > 0
+                        && relayed.confirmedCounter >= direct.sentCounter
+                        && relayed.isWorking(now));
     }
 
     boolean isSilent(long now) {
