@@ -39,6 +39,11 @@ final class ProgressReporter {
     private static final Duration BUSY_INTERVAL = Duration.ofMillis(200);
     private static final Duration CALL_TIMEOUT = WitnessProtocol.LEASE.dividedBy(2);
     private static final Duration STANDBY_DELAY = Duration.ofMillis(100);
+
+    /** While its rounds are on time, a disk never has less than this left of its lease. */
+    private static final Duration USUAL_LEASE_LEFT =
+            WitnessProtocol.LEASE.minus(IDLE_INTERVAL).minus(BUSY_INTERVAL);
+
     private static final int TOLD_OF_EVERY_ROUND = WitnessQuorum.writeQuorumOf(WitnessQuorum.FULL_SIZE);
 
     private final WitnessEnvironment node;
@@ -223,6 +228,12 @@ final class ProgressReporter {
         }
     }
 
+    private synchronized void resendIfUnconfirmed() {
+        if (latest != null && !unconfirmed.isEmpty()) {
+            send(latest);
+        }
+    }
+
     /** Extends the lease and changes the witnesses, as far as the answers so far allow. */
     private void advance() {
         extendLease();
@@ -272,6 +283,10 @@ final class ProgressReporter {
             if (link.direct.begin(round.counter(), now)) {
                 link.isStandby = isStandby;
                 call(witness, link.direct, address, request);
+                // A lease that is running out cannot wait for the next round to notice that this call was dropped.
+                if (leaseEnd - now < USUAL_LEASE_LEFT.toNanos()) {
+                    node.schedule(WitnessLink.SLOW_AFTER.plusMillis(1), this::resendIfUnconfirmed);
+                }
             }
             if (!isWorking && relay.isPresent() && link.relayed.begin(round.counter(), now)) {
                 link.isStandby = isStandby;

@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 final class WitnessLink {
     /** A call that takes longer than this may have been dropped, so another route is tried meanwhile. */
-    private static final Duration SLOW_AFTER = Duration.ofMillis(800);
+    static final Duration SLOW_AFTER = Duration.ofMillis(800);
 
     /** A witness that has failed for this long is replaced, if that can be done. */
     static final Duration SILENT_AFTER = Duration.ofMillis(2500);

@@ -70,6 +70,20 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void aNodeWithASlowDiskTriesTheRelayAsSoonAsItsCallsAreOverdue() {
+        NodeId relay = aPeerOtherThan(startAndChooseWitnesses());
+        protocol.peers().add(relay, 0);
+        node.syncTime = Duration.ofMillis(700);
+        node.runFor(A_WHILE);
+        node.isReachable = relay::equals;
+
+        node.runFor(node.syncTime.plus(WitnessLink.SLOW_AFTER).minus(SYNC));
+        assertThat(node.relayed).isZero();
+        node.runFor(SYNC.multipliedBy(2));
+        assertThat(node.relayed).isPositive();
+    }
+
+    @Test
     void aBacklogOfTestimoniesIsConfirmedWithinTwoSyncs() {
         String subject = aPeerOtherThan(List.of()).toString();
         var replies = new ArrayList<Optional<Witnessed>>();
@@ -108,6 +122,8 @@ class WitnessProtocolTest {
                 new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
         ClusterMap map = Members.founded(12, 6);
         Predicate<NodeId> isReachable = _ -> true;
+        Duration syncTime = SYNC;
+        int relayed;
 
         private final Map<String, byte[]> files = new HashMap<>();
         private long now;
@@ -161,6 +177,7 @@ class WitnessProtocolTest {
 
         @Override
         public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
+            relayed += request.getPassTo().isEmpty() ? 0 : 1;
             Address witness = request.getPassTo().isEmpty() ? to : Address.parse(request.getPassTo());
             var reply = Witnessed.newBuilder()
                     .setWitness(memberAt(witness).toString())
@@ -188,7 +205,7 @@ class WitnessProtocolTest {
 
         @Override
         public void sync(String file, byte[] value, Runnable onSynced) {
-            diskBusyUntil = Math.max(now, diskBusyUntil) + SYNC.toNanos();
+            diskBusyUntil = Math.max(now, diskBusyUntil) + syncTime.toNanos();
             schedule(Duration.ofNanos(diskBusyUntil - now), () -> {
                 files.put(file, value);
                 onSynced.run();
