@@ -13,8 +13,8 @@ import java.util.Random;
 final class MachineFaults {
     static final Duration LONGEST_FAULT = Duration.ofSeconds(16);
 
-    /** A lease must outlast two of a node's own syncs, two of a witness's, and the wait for a round to begin. */
-    private static final Duration SLOWEST_SYNC = Duration.ofMillis(750);
+    /** More than a lease is sure to cover, but it lapses only if four syncs in a row take nearly this long. */
+    private static final Duration SLOWEST_SYNC = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
     private static final Duration OLDEST_COPY = Duration.ofSeconds(8);
