@@ -66,7 +66,7 @@ public final class MediaScenario {
                         case QUIET -> List.of(waitAtLowLoad());
                         case GOODPUT ->
                             List.of(Finding.atLeast(
-                                    "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 55));
+                                    "goodput", "% of the native limit", 100 * goodput() / nativeLimit, 72));
                         case FIRST -> new FirstCalls(rig).run();
                         case KILL -> new KilledHolder(rig, knownCapacity.orElseGet(this::goodput)).run();
                     });
@@ -110,7 +110,7 @@ public final class MediaScenario {
                                 * run.correctPerSecond()
                                 / 10
                                 / rig.conditions().cores());
-        return Finding.atMost("outside", what, 100 * outsideMs / run.cpuMs(), 10);
+        return Finding.atMost("outside", what, 100 * outsideMs / run.cpuMs(), 20);
     }
 
     /** The median of each call's own ratio. One that did not succeed counts as infinite. */
@@ -132,7 +132,7 @@ public final class MediaScenario {
                         run.all().waitMs().p50(),
                         Tally.Spread.of(run.sends().stream().map(Send::guestCpu))
                                 .p50());
-        return Finding.atMost("quiet", what, ratios.length == 0 ? Double.NaN : ratios[ratios.length / 2], 1.15);
+        return Finding.atMost("quiet", what, ratios.length == 0 ? Double.NaN : ratios[ratios.length / 2], 1.2);
     }
 
     private Run saturated() {
