@@ -65,3 +65,25 @@ Ours scored 40.4 dB in 9,267 bytes, and sharp's 39.3 dB in 9,461.
 In the last round a call cost Driftwood 50 ms of CPU shaped and 44 unshaped, and sharp 91 in both. Shaped, it sent 162 KiB across
 racks, and sharp 2,037. The cautions above still hold: the decoder is ours, and 6 s is short for sharp behind thin links. With half
 the objects and a quiet host, these figures are not a measure of what changed since the first.
+
+## The mix of phones
+
+    ./driftwood bench peers --mix phones --short --warm-up 45 --measure 12 --rounds 1 --rows shaped,unshaped --seed 5
+
+One round at a06022f, on the same kind of machine. These are thumbnails of JPEG and HEIC at 160 to 2,048 pixels, and the peer starts
+`vips thumbnail` for a HEIC. Driftwood was still warming up. All 7,033 outputs passed and nothing failed, but there were 3,055 refusals over
+all its runs.
+
+| | Driftwood | sharp | Ratio | Aim |
+|---|---|---|---|---|
+| Thumbnails a second at 250 Mbit/s | 80.6 | 48.9 | **1.65** | 2 |
+| The same, unshaped | 84.1 | 51.3 | 1.64 | 0.75 |
+| CPU ms a call, at 250 Mbit/s | 288 | 458 | | |
+| KiB across racks a call, at 250 Mbit/s | 864 | 2,412 | | |
+
+**Behind thin links the aim is missed.** A call costs both sides five or six times the CPU that it does above, so the cores run out
+before the uplinks do, and shaping takes under 5% from either. The lead on this mix is that of the CPU time, and moving the function adds
+next to nothing to it.
+
+For the whole mix, `bench media --mix phones` gave a goodput of 49.1 and 57.8 a second with two seeds, which is **49.8% and 50.8%** of the
+native limit. The reference mix gave 316 a second, or 73.8%, on the same machine. [Goodput](../docs/goodput.md#last-measured) has the other rows.

@@ -36,6 +36,35 @@ it showed that less is needed.
 - The simulator has a workload for it, with splits, refused writes, a bucket that vanishes, second writes, resends with other arguments and
   ids that are used again after they expire. It catches each of the study's five broken variants within its first 160 seeds.
 
+## What it gained
+
+    ./driftwood bench media --short --warm-up 75 --probes 3 --probe 6 --measure 12 --rows guest,outside,quiet,goodput
+
+The commits before and after took turns, three runs each, on a quiet machine of 32 cores (virtual, AMD EPYC). The later one also has
+[forks](81-a-continuation-can-be-resumed-twice.md), and the two changes were not timed apart. None of 204,000 outputs was wrong.
+
+| | Before, 227ca3e | After, 4627fb4 | Aim |
+|---|---|---|---|
+| Goodput, a second | 249, 258, 239 | 311, 331, 314 | |
+| Over the native limit | 60.8%, 55.9%, 55.5% | **70.3%, 70.1%, 66.9%** | 72% |
+| CPU outside functions | 31.0%, 30.4%, 29.7% | **24.7%, 27.3%, 25.9%** | 20% |
+| The same, in ms a call | 27.9, 24.4, 24.5 | 18.8, 19.5, 19.3 | |
+| Median wait over guest CPU, at low load | 1.46, 1.50, 1.47 | **1.31, 1.33, 1.29** | 1.2 |
+
+The median goodput rose by 26%, and **all three aims are missed.** The nodes were still warming up, the page cache was warm, and a run lasted 12 s.
+
+Later, on another machine of that kind, we ran the command once with routed ids (a06022f) and once with `--plain-keys` (its parent).
+
+| | Routed ids | Plain keys |
+|---|---|---|
+| Goodput, a second, and the native limit | 316 of 428: 73.8% | 305 of 472: **64.7%** |
+| CPU outside functions | **28.6%**, 22.9 ms a call | **30.3%**, 24.5 ms a call |
+| Median wait over guest CPU, at low load | **1.39** | **1.52** |
+
+That routed run is better than the three above in its share of the native limit, and worse in the other two rows. Plain keys, which
+still make three entries, were only 4% behind in calls a second and 1.6 ms a call in CPU. So routing alone may explain much less
+than the 26%. One run of each, with different seeds, cannot settle that.
+
 ## What it costs
 
 - A plain key still needs three entries. Its home cannot follow its output, or one key with two outputs would make two records and no 409.

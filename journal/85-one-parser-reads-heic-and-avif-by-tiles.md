@@ -39,7 +39,8 @@ The contract puts every format in one function, so `thumbnail` went from 0.8 MB 
 four minutes of CPU time to compile it, once for a cluster.
 
 A first `demo`, with nothing cached, took 24 minutes of CPU time, and 6 min 22 s on eight cores that others were using too.
-Five of those minutes went on compiling the seven functions.
+Five of those minutes went on compiling the seven functions. On a fresh, quiet machine of 32 cores, at 6523866, it took 3 min 51 s and
+35 minutes of CPU time, including what the launcher had to install. That is one run, and the aim is five minutes.
 
 | Tried | Result |
 |---|---|

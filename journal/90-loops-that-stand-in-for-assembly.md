@@ -55,12 +55,13 @@ less than a tenth. Phones do not record it, so we stopped there.
 | Clip | Our CPU over ffmpeg's |
 |---|---|
 | Its own H.264 and HEVC clips, in two runs | 1.10 and 1.10; 1.10 and 1.14 |
+| The same later, on a quiet machine (AMD EPYC) | 1.20 and 1.18 |
 | x264's defaults; x265's; x265 with 10 bits | 1.00; 1.05; 0.89 |
 | The phone's H.264, in three runs | **1.77, 1.86, 1.90** |
 | VP9 | **3.8** |
 | AV1 | **6.1** |
 
-The first two rows are helped by our skipping B-frames that nothing refers to, which ffmpeg decodes unless it is told not to. The
+The first three rows are helped by our skipping B-frames that nothing refers to, which ffmpeg decodes unless it is told not to. The
 phone writes none, so its row compares the decoders themselves, and narrowly misses the aim. VP9 and AV1 miss it by far.
 
 ## What it costs
