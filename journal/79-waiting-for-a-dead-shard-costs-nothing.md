@@ -50,7 +50,8 @@ These were decided by argument, and not built.
   never be failed. A write is now probed only once it has stood for a second.
 - A campaign found that two outages of a *home*, of 15 s and 9 s, added up on one invocation's clock. It had written, and was failed in the very second
   that its home returned. Setting its age back would be wrong, since a log also stalls on a slow disk, where the promised 30 s keep running. It
-  now gets one last try of 4 s, which is about what failing it would have taken.
+  now gets one last try of 4 s, which is about what failing it would have taken. **That did not cure it:** the same seed
+  still failed one invocation of 13,848 so, with its write listed.
 
 ## What it costs
 

@@ -25,6 +25,9 @@ public final class Demand {
 
     private static final Duration QUOTE_LIFE = Duration.ofSeconds(1);
 
+    /** A flow that is refused gets no new quote, so one wild quote from a cold node must not be believed for long. */
+    private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(5).toNanos();
+
     private static final int MAX_TRACKED = 4096;
 
     private final LongSupplier nanoTime;
@@ -90,7 +93,8 @@ public final class Demand {
         flow.isHotHere |= isHot;
 
         // A short leg jumps the queue, so it says nothing about the queue that the flow's long legs have met.
-        flow.queuedUntil = leg.isShort() ? Math.max(flow.queuedUntil, now + queueingNanos) : now + queueingNanos;
+        long until = now + Math.min(queueingNanos, LONGEST_QUEUE_NANOS);
+        flow.queuedUntil = leg.isShort() ? Math.max(flow.queuedUntil, until) : until;
         if (!leg.isShort()) {
             flow.quotedNanos = queueingNanos;
             flow.quotedAt = now;

@@ -36,6 +36,15 @@ class AdmissionTest {
     }
 
     @Test
+    void oneWildQuoteDoesNotShutAFunctionOutForLong() {
+        quoted("photos/" + objects++, 65_000);
+        assertThat(admits("photos/any")).isFalse();
+
+        now += Duration.ofSeconds(6).toNanos();
+        assertThat(admits("photos/any")).isTrue();
+    }
+
+    @Test
     void aBurstCannotAllSlipInBeforeItsQueueIsSeen() {
         quoted("photos/" + objects++, 0);
         long admitted = IntStream.range(0, 1000).filter(_ -> admit("{}")).count();
