@@ -123,6 +123,7 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [49](49-the-peer.md) | How does Driftwood compare with sharp and nginx? | Ahead on thin links. On fast ones only by its decoder |
 | [01](01-one-launcher-and-plain-jars.md) | How does one command build and run everything? | A launcher that installs what is missing, and plain jars |
 | [38](38-one-queue-for-all-tests.md) | How does the suite stay under 15 minutes? | All modules' tests share one queue |
+| [75](75-an-hour-of-deploying-and-calling.md) | Does a node level off under an hour of deployments and calls? | Within 6%. Memory was still rising slowly |
 | [65](65-one-format-version.md) | How can a format not change unnoticed? | One number for all of them, and a fingerprint of the compiled classes |
 
 There is no entry 34. It was merged into 32.
