@@ -37,9 +37,10 @@ commits. Those runs used the later Java code with the functions of 53eeaba.
 | 53eeaba | A shard for 7 minutes on nodes of one core, seed 106 | Kept, with all 35,607 on time. The old nodes had 89% |
 | 89e1772 | The same | FINISHED 4 times |
 | 89e1772 | Routed, seed 131 | ISOLATED four times, by finding 1 and a flapping cut. FINISHED once |
+| 89e1772 | A shard for 20 minutes, seed 133 | Kept, with 126,476 of 127,212 on time. It blocked only about half as many invocations as the two runs that failed, so it does not prove the fix |
 | 89e1772 | Mixed, seed 221; throngs, seed 222 | Kept |
 | a90c244 | Each of three racks for 90 s, seed 231 | Kept, with all 13,337 on time |
-| a90c244 | Mixed, seed 232; routed with partial cuts and old disks, seed 233 | Kept |
+| a90c244 | Throngs, seed 210; mixed, seed 232; routed with partial cuts and old disks, seed 233 | Kept |
 
 ## The findings
 
