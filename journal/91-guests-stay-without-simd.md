@@ -13,7 +13,7 @@ resizer on ten planes of 12 megapixels, and dav1d on 30 frames of 1080p. It was 
 translated by wabt 1.0.39 with SIMDe. Every build gave the same checksums. The commit "scripts: remove the experiment with
 WebAssembly SIMD, which gained too little" removed it.
 
-Times are CPU ms, the best of five and of three, in two sessions on a busy host.
+Times are CPU ms, the best of five and of three, in two rounds on a busy host.
 
 | | Inverse DCT | Resizer | AV1 |
 |---|---|---|---|
