@@ -13,6 +13,7 @@
 
   <!-- Each module may depend only on those above it. ArchitectureTest in cli enforces that. -->
   <modules>
+    <module>testing</module>
     <module>continuation</module>
     <module>cluster</module>
     <module>store</module>
@@ -42,6 +43,7 @@
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-node</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId><version>${project.version}</version><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
       <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-lab</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>

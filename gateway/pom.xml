@@ -9,6 +9,7 @@
   <artifactId>driftwood-gateway</artifactId>
 
   <dependencies>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-invocation</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>

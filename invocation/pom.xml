@@ -9,6 +9,7 @@
   <artifactId>driftwood-invocation</artifactId>
 
   <dependencies>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-store</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>

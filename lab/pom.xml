@@ -9,6 +9,7 @@
   <artifactId>driftwood-lab</artifactId>
 
   <dependencies>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-node</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-client</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>

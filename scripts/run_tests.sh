@@ -53,6 +53,11 @@ while read -r log; do
   if grep -q '^Failures (' "$log"; then sed -n '/^Failures (/,/^Test run finished/p' "$log"; else tail -n 30 "$log"; fi
   grep -qE '^\[ +[1-9][0-9]* tests failed' "$log" || unexplained=$((unexplained + 1))
 done <"$reports/failed"
-printf '\n%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \
-  "$(($(total 'tests failed') + unexplained))" "$(total '(tests|containers) (skipped|aborted)')"
+# JUnit reports a test that is marked ExpectedToFail as aborted, with these words.
+sed -nE 's/.* Failed as expected: //p' "$reports"/*.log | sort >"$reports/known-issues"
+expected=$(wc -l <"$reports/known-issues")
+printf '\n%d failed as expected, each for a known issue in the README\n' "$expected"
+uniq -c "$reports/known-issues"
+printf '%d passed, %d failed, %d skipped\n' "$(total 'tests successful')" \
+  "$(($(total 'tests failed') + unexplained))" "$(($(total '(tests|containers) (skipped|aborted)') - expected))"
 [ ! -s "$reports/failed" ]

@@ -9,6 +9,7 @@
   <artifactId>driftwood-store</artifactId>
 
   <dependencies>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-testing</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>

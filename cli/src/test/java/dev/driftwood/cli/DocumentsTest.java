@@ -54,6 +54,21 @@ class DocumentsTest {
                 .isEmpty();
     }
 
+    @Test
+    void theKnownIssuesAreThoseThatTestsShow() {
+        String section = Folders.read(ROOT.resolve("README.md")).split("\n## Known issues\n")[1].split("\n## ")[0];
+        Stream<String> shown = Stream.of(ROOT.toFile().list())
+                .filter(module -> !module.equals("testing"))
+                .flatMap(module -> filesIn(module + "/src/test", ".java"))
+                .flatMap(source -> found("@ExpectedToFail\\(\\s*issue =\\s*\"([^\"]+)\"", Folders.read(source)));
+        assertThat(found("(?m)^- \\*\\*(.+?)\\.?\\*\\*", section))
+                .containsExactlyInAnyOrderElementsOf(shown.collect(toSet()));
+    }
+
+    private static Stream<String> found(String pattern, String text) {
+        return Pattern.compile(pattern).matcher(text).results().map(match -> match.group(1));
+    }
+
     private static List<String> wrongIn(List<Path> pages, String mention, BiPredicate<Path, String> isRight) {
         var wrong = new ArrayList<String>();
         int mentions = 0;
