@@ -56,7 +56,9 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreThoseThatTestsShow() {
-        String section = Folders.read(ROOT.resolve("README.md")).split("\n## Known issues\n")[1].split("\n## ")[0];
+        String section = Folders.read(ROOT.resolve("README.md"))
+                .split("\n## Known issues\n")[1]
+                .split("\n## ")[0];
         Stream<String> shown = Stream.of(ROOT.toFile().list())
                 .filter(module -> !module.equals("testing"))
                 .flatMap(module -> filesIn(module + "/src/test", ".java"))
