@@ -3,6 +3,7 @@ package dev.driftwood.cluster;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import java.nio.file.NoSuchFileException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,10 +32,12 @@ public record SealedFile(Path path, int format) {
 
     /** The contents, or empty if the file is missing or damaged. */
     public Optional<byte[]> read() throws IOException {
-        if (!Files.exists(path)) {
+        ByteBuffer file;
+        try {
+            file = ByteBuffer.wrap(Files.readAllBytes(path));
+        } catch (NoSuchFileException _) {
             return Optional.empty();
         }
-        var file = ByteBuffer.wrap(Files.readAllBytes(path));
         int end = file.limit() - Integer.BYTES;
         if (end < Integer.BYTES || file.getInt(end) != checksum(file.array(), end)) {
             log.warn("Ignoring {}, which fails its checksum", path);
@@ -53,9 +56,14 @@ public record SealedFile(Path path, int format) {
     public void replace(byte[] contents) throws IOException {
         var file = ByteBuffer.allocate(contents.length + 2 * Integer.BYTES);
         file.putInt(format).put(contents).putInt(checksum(file.array(), file.position()));
+        replaceWhole(path, file.array());
+    }
+
+    /** The same for a file that has a layout of its own. */
+    public static void replaceWhole(Path path, byte[] bytes) throws IOException {
         Path draft = path.resolveSibling(path.getFileName() + ".draft");
         try (var out = new FileOutputStream(draft.toFile())) {
-            out.write(file.array());
+            out.write(bytes);
             out.getFD().sync();
         }
         Files.move(draft, path, ATOMIC_MOVE);

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.FormatVersion;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * DATA/members/s3-00c0ffee12345678/identity   the id again, sealed. Without it the folder is rubbish
  * DATA/members/s3-00c0ffee12345678/...        votes, logs and tables: all that this member ever promised
+ * DATA/members/ANYTHING-ELSE                  not ours, and left alone
  * DATA/retired/, DATA/retired-2/              earlier members' folders, kept until their groups are whole again
  * DATA/...                                    what any member may reuse, such as checksummed object files
  * </pre>
@@ -52,19 +54,35 @@ public final class Identity {
      */
     public static Identity open(Path dataDir, String name) throws IOException {
         Path members = Files.createDirectories(dataDir.resolve("members"));
+        var sealed = new ArrayList<Identity>();
+        var unsealed = new ArrayList<Path>();
+        var copies = new ArrayList<Path>();
         try (var listing = Files.list(members)) {
-            var folders = listing.toList();
-            Optional<NodeId> found = folders.size() == 1 ? readFrom(folders.getFirst()) : Optional.empty();
-            if (found.isPresent()) {
-                if (!found.get().name().equals(name)) {
-                    throw new IOException("%s belongs to the node %s, not to %s. Correct the name, or empty the folder"
-                            .formatted(dataDir, found.get().name(), name));
+            for (Path entry : listing.sorted().toList()) {
+                String label = entry.getFileName().toString();
+                Optional<NodeId> found = NodeId.isId(label) ? readFrom(entry) : Optional.empty();
+                if (found.isPresent() && label.equals(found.get().toString())) {
+                    sealed.add(new Identity(found.get(), entry, false));
+                } else if (found.isEmpty() && NodeId.isId(label)) {
+                    unsealed.add(entry);
+                } else if (Files.exists(sealIn(entry).path())) {
+                    copies.add(entry);
                 }
-                return new Identity(found.get(), folders.getFirst(), false);
             }
-            for (Path folder : folders) {
-                Files.move(folder, FileTree.unusedName(dataDir, RETIRED));
-            }
+        }
+        if (sealed.size() == 1) {
+            return sealed.getFirst().checkNamed(name, dataDir);
+        }
+        if (!sealed.isEmpty() || !copies.isEmpty()) {
+            sealed.forEach(identity -> copies.add(identity.stateDir));
+            throw new IOException(("It is not clear which of %s is this node's. Nothing was changed. Leave only that one in"
+                            + " %s, under the name that the node gave it")
+                    .formatted(copies, members));
+        }
+        for (Path folder : unsealed) {
+            Path aside = FileTree.unusedName(dataDir, RETIRED);
+            log.warn("Moving {}, which has no identity any more, to {}", folder, aside);
+            Files.move(folder, aside);
         }
         var id = new NodeId(name, new SecureRandom().nextLong());
         Path stateDir = Files.createDirectory(members.resolve(id.toString()));
@@ -72,6 +90,14 @@ public final class Identity {
         SealedFile.syncFolder(members);
         SealedFile.syncFolder(dataDir);
         return new Identity(id, stateDir, true);
+    }
+
+    private Identity checkNamed(String name, Path dataDir) throws IOException {
+        if (!id.name().equals(name)) {
+            throw new IOException("%s belongs to the node %s, not to %s. Correct the name, or empty the folder"
+                    .formatted(dataDir, id.name(), name));
+        }
+        return this;
     }
 
     public NodeId id() {

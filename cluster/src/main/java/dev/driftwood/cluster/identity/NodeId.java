@@ -21,6 +21,11 @@ public record NodeId(String name, long disk) implements Comparable<NodeId> {
         return name;
     }
 
+    /** Whether the text has the form that {@link #toString} gives. */
+    public static boolean isId(String text) {
+        return text.matches(NAME.pattern() + "-[0-9a-f]{16}");
+    }
+
     /** The inverse of {@link #toString}. */
     public static NodeId parse(String text) {
         int dash = text.lastIndexOf('-');

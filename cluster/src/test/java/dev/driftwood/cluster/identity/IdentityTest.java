@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.SealedFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +61,32 @@ class IdentityTest {
         Files.write(seal, bytes);
 
         assertThat(Identity.open(disk, "s0").isNew()).isTrue();
+    }
+
+    @Test
+    void strayEntriesAndBackupsBesideAnIdentityAreLeftAlone() throws IOException {
+        Identity first = Identity.open(disk, "s0");
+        Path stray = Files.createFile(disk.resolve("members/.DS_Store"));
+        Path backup = Path.of(first.stateDir() + ".bak");
+        FileTree.link(first.stateDir(), backup);
+
+        assertThat(Identity.open(disk, "s0").stateDir()).isEqualTo(first.stateDir());
+        assertThat(stray).exists();
+        assertThat(backup.resolve("identity")).exists();
+        assertThat(first.retiredFolders()).isEmpty();
+    }
+
+    @Test
+    void twoIdentitiesOrARenamedOneAreRefusedAndLeftAsTheyAre() throws IOException {
+        Path own = Identity.open(disk, "s0").stateDir();
+        Path other = Identity.open(disk.resolve("elsewhere"), "s0").stateDir();
+        Path second = Files.move(other, own.resolveSibling(other.getFileName()));
+        assertThatIOException().isThrownBy(() -> Identity.open(disk, "s0")).withMessageContaining("not clear which");
+
+        FileTree.delete(second);
+        Path renamed = Files.move(own, own.resolveSibling("old"));
+        assertThatIOException().isThrownBy(() -> Identity.open(disk, "s0")).withMessageContaining("not clear which");
+        assertThat(renamed.resolve("identity")).exists();
     }
 
     @Test

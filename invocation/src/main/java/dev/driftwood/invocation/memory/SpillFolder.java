@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.InvalidContinuationException;
@@ -51,7 +52,7 @@ public final class SpillFolder {
 
     Spill write(Continuation rest) throws IOException {
         int bytes = rest.encodedBytes();
-        if (folder.toFile().getUsableSpace() < bytes + KEPT_FREE_BYTES) {
+        if (FreeSpace.under(folder).roomAfter(bytes) < KEPT_FREE_BYTES) {
             throw new IOException("the disk is nearly full");
         }
         var spill = new Spill(bytes, space.tryTake(bytes).orElseThrow(() -> new IOException("enough is spilled")));

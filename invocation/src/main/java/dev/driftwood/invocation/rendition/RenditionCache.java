@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.rendition;
 
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionPiece;
@@ -130,7 +131,7 @@ final class RenditionCache {
     }
 
     private boolean makeRoomOnDisk(long bytes) {
-        while (settings.folder().toFile().getUsableSpace() - bytes < 2 * diskReserveBytes) {
+        while (FreeSpace.under(settings.folder()).roomAfter(bytes) < 2 * diskReserveBytes) {
             if (!evictOne()) {
                 return false;
             }

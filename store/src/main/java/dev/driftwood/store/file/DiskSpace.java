@@ -1,5 +1,6 @@
 package dev.driftwood.store.file;
 
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import java.io.File;
 import java.io.IOException;
@@ -12,23 +13,23 @@ import java.nio.file.Path;
  */
 public final class DiskSpace {
 
-    private final File folder;
+    private final Path folder;
     private final long reserveBytes;
 
     DiskSpace(Path folder, long reserveBytes) {
-        this.folder = folder.toFile();
+        this.folder = folder;
         this.reserveBytes = DiskReserve.sizeOn(folder, reserveBytes);
     }
 
     /** Whether half of the reserve has gone too, so that even small values should be kept out of the logs. */
     public boolean isCramped() {
-        return folder.getUsableSpace() < reserveBytes / 2;
+        return FreeSpace.under(folder).room() < reserveBytes / 2;
     }
 
     public void demand(long bytes) throws DiskFullException {
-        long usable = folder.getUsableSpace();
-        if (usable - bytes < reserveBytes) {
-            throw new DiskFullException(usable, reserveBytes);
+        FreeSpace free = FreeSpace.under(folder);
+        if (free.roomAfter(bytes) < reserveBytes) {
+            throw new DiskFullException(free.room(), reserveBytes);
         }
     }
 

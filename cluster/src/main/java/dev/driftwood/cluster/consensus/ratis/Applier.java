@@ -2,6 +2,11 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.protocol.RaftGroupId;
+import java.io.IOException;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
@@ -39,6 +44,7 @@ final class Applier extends BaseStateMachine {
     private final ReplicaHost host;
     private final State state;
     private final Segments segments;
+    private final VoteFile votes;
     private final Runnable afterEachEntry;
 
     /** Ratis wants a snapshot to have a file. Nothing reads this one's contents: {@link Outbound} sends the state. */
@@ -48,6 +54,7 @@ final class Applier extends BaseStateMachine {
 
     private volatile @Nullable SnapshotInfo flushed;
     private volatile boolean closing;
+    private volatile boolean logIsOutOfRoom;
     private volatile Deadline quietAt = Deadline.after(QUIET_AFTER);
 
     /** Only the applying thread writes this. */
@@ -81,12 +88,13 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    Applier(ReplicaHost host, State state, Segments segments, Path tokenFile, Runnable afterEachEntry) {
+    Applier(ReplicaHost host, State state, Segments segments, VoteFile votes, Runnable afterEachEntry) {
         this.host = host;
         this.state = state;
         this.segments = segments;
         this.afterEachEntry = afterEachEntry;
-        this.tokenFile = new Empty(tokenFile.toAbsolutePath());
+        this.tokenFile = new Empty(votes.path().toAbsolutePath());
+        this.votes = votes;
         Applied applied = state.applied();
         if (applied.getIndex() >= 0) {
             setLastAppliedTermIndex(TermIndex.valueOf(applied.getTerm(), applied.getIndex()));
@@ -113,6 +121,17 @@ final class Applier extends BaseStateMachine {
 
     boolean awaitApplied(long index, Deadline deadline) {
         return Alarms.awaitUntil(() -> state.applied().getIndex() >= index, () -> nextEntry, deadline);
+    }
+
+    /** Whether the disk has refused a write to the log, the state or the vote. Only opening the replica again mends that. */
+    boolean isOutOfRoom() {
+        return logIsOutOfRoom || state.isOutOfRoom() || votes.hasFailed();
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        votes.standInFor(storage);
     }
 
     @Override
@@ -171,7 +190,10 @@ final class Applier extends BaseStateMachine {
 
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
-        if (!closing) {
+        // Ratis fails every later entry too, so none of them counts as saved.
+        if (OutOfRoom.isShownBy(cause)) {
+            logIsOutOfRoom = true;
+        } else if (!closing && !logIsOutOfRoom) {
             throw Fatal.stop("cannot write the log of " + state.context().group(), cause);
         }
     }
@@ -191,14 +213,16 @@ final class Applier extends BaseStateMachine {
     }
 
     /**
-     * After damage the state stands still, so nothing is answered from it, while Ratis is let run on. An exception here
+     * After damage or a refused write the state stands still, so nothing is answered from it, while Ratis is let run on. An exception here
      * would leave it unable to close.
      */
     private void apply(LogEntryProto entry, Change change) {
         try {
-            if (!state.isDamaged()) {
+            if (!state.isDamaged() && !state.isOutOfRoom()) {
                 change.make();
             }
+        } catch (OutOfRoom _) {
+            // The entry is applied when the replica is next opened.
         } catch (Damaged e) {
             var _ = state.condemn(e);
         } catch (InvalidProtocolBufferException | RuntimeException | Error e) {

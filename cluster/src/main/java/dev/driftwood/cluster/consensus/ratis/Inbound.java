@@ -267,9 +267,9 @@ final class Inbound {
             if (shut || !host.witnesses().isCleared() || !division.getInfo().isAlive()) {
                 throw new Refused("this replica is not running");
             }
+            standing.checkAllIsSaved();
             return step.run();
         } catch (IOException | IllegalStateException e) {
-            standing.checkTermIsSaved(e);
             throw new Refused(e.toString());
         } finally {
             gate.unlock();

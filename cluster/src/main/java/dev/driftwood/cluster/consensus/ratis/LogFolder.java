@@ -22,7 +22,7 @@ import org.apache.ratis.util.SizeInBytes;
  * Ratis's files for one group. Change them only while no server has them open.
  *
  * <pre>
- * UUID/current/raft-meta        the term and the vote
+ * UUID/current/raft-meta        the term and the vote: see VoteFile
  * UUID/current/raft-meta.conf   the last configuration applied
  * UUID/current/log_*            the log's segments
  * </pre>
@@ -38,12 +38,14 @@ public record LogFolder(GroupId group, Path root) {
         }
     }
 
-    /** Makes the files of a log that has no entry and no vote yet, unless they are here. */
+    public boolean isFormatted() {
+        return !Files.notExists(voteFile());
+    }
+
+    /** Makes the files of a log that has no entry and no vote yet. */
     public void format() throws IOException {
-        try (var storage = StorageImplUtils.newRaftStorage(
-                home().toFile(), SizeInBytes.ZERO, RaftStorage.StartupOption.RECOVER, null)) {
-            storage.initialize();
-        }
+        Files.createDirectories(current());
+        VoteFile.create(voteFile());
         syncParents();
     }
 

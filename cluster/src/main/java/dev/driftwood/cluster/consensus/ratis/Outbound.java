@@ -159,8 +159,8 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         if (!host.witnesses().isCleared()) {
             throw new Undelivered("this disk has not been cleared");
         }
-        Envelope request = own.enclose(kind, message);
         try {
+            Envelope request = own.enclose(kind, message);
             Envelope reply = host.transport().call(peer, Raft.MESSAGE, request, Deadline.after(CALL_TIMEOUT));
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk());

@@ -77,7 +77,8 @@ public final class Raft implements AutoCloseable {
         RaftGroupId groupId = RatisTerms.groupId(folder.group());
         folder.prepare(state.applied().getConfiguration());
         var segments = new Segments(folder);
-        applier = new Applier(host, state, segments, folder.voteFile(), onApplied);
+        var votes = new VoteFile(folder.voteFile(), host.witnesses()::reportSoon);
+        applier = new Applier(host, state, segments, votes, onApplied);
         var followers = new Followers(host, state);
         var outbound = new Outbound(host, state, followers);
         server = RaftServer.newBuilder()
@@ -103,7 +104,7 @@ public final class Raft implements AutoCloseable {
             throw Damaged.shownBy(e, "cannot open the log of " + folder.group());
         }
         info = division.getInfo();
-        standing = new Standing(host, division, state, folder, predecessor);
+        standing = new Standing(host, division, state, folder, votes, applier, predecessor);
         inbound = new Inbound(host, division, segments, standing);
         leadership = new Leadership(folder.group(), division, applier, followers);
         outbound.speakFor(standing);
@@ -113,9 +114,9 @@ public final class Raft implements AutoCloseable {
         return leadership;
     }
 
-    /** False once Ratis has closed itself, as it does when it finds that it is not a voter. */
+    /** False once Ratis has closed itself, as it does when it finds that it is not a voter, or the disk has refused it a write. */
     public boolean isRunning() {
-        return info.isAlive();
+        return info.isAlive() && !applier.isOutOfRoom();
     }
 
     /** Whether it leads, and has applied an entry of its own term. */
@@ -252,10 +253,10 @@ public final class Raft implements AutoCloseable {
         server.close();
     }
 
-    private static void checkCarriesOnFrom(long applied, RaftLog entries) throws IOException {
+    private static void checkCarriesOnFrom(long applied, RaftLog entries) {
         TermIndex last = entries.getLastEntryTermIndex();
         if (last != null && (entries.getStartIndex() > applied + 1 || last.getIndex() < applied)) {
-            throw new IOException("it holds entries %d to %d, and the state stands at %d"
+            throw new Damaged("it holds entries %d to %d, and the state stands at %d"
                     .formatted(entries.getStartIndex(), last.getIndex(), applied));
         }
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import dev.driftwood.cluster.transport.CallFailed.Refused;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.state.State;
@@ -22,17 +23,19 @@ final class Standing {
     private final RaftServer.Division division;
     private final State state;
     private final LogFolder folder;
+    private final VoteFile votes;
+    private final Applier applier;
     private final Predecessor predecessor;
     private volatile LogPosition acknowledged = LogPosition.NONE;
-    private volatile RaftStorageMetadata syncedVote;
 
-    Standing(ReplicaHost host, RaftServer.Division division, State state, LogFolder folder, Predecessor predecessor) {
+    Standing(ReplicaHost host, RaftServer.Division division, State state, LogFolder folder, VoteFile votes, Applier applier, Predecessor predecessor) {
         this.host = host;
         this.division = division;
         this.state = state;
         this.folder = folder;
         this.predecessor = predecessor;
-        this.syncedVote = writtenVote();
+        this.votes = votes;
+        this.applier = applier;
     }
 
     /** Whether it may vote for a candidate, itself included, whose log ends there. */
@@ -74,7 +77,8 @@ final class Standing {
         host.witnesses().reportSoon();
     }
 
-    Envelope enclose(Envelope.Kind kind, MessageLite message) {
+    Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {
+        checkAllIsSaved();
         return Envelope.newBuilder()
                 .setKind(kind)
                 .setBody(RatisTerms.bytes(message))
@@ -90,7 +94,7 @@ final class Standing {
     }
 
     Progress progress() {
-        RaftStorageMetadata vote = syncedVote();
+        RaftStorageMetadata vote = votes.getMetadata();
         long flushed = division.getRaftLog().getFlushIndex();
         // In this order, so that a leader in the same term before and after was the leader when the log was read.
         boolean led = division.getInfo().isLeader() && division.getInfo().getCurrentTerm() == vote.getTerm();
@@ -121,38 +125,10 @@ final class Standing {
                 : new LogPosition(last.getTerm(), last.getIndex());
     }
 
-    /** Ratis carries on in a new term even if it failed to save it. */
-    void checkTermIsSaved(Exception failure) {
-        synchronized (division) {
-            if (division.getInfo().isAlive()
-                    && writtenVote().getTerm() < division.getInfo().getCurrentTerm()) {
-                throw Fatal.stop("cannot save the term of " + folder.group(), failure);
-            }
-        }
-    }
-
-    /** Ratis saves a vote by renaming a file, which a power cut can undo until the folder is synced. */
-    private RaftStorageMetadata syncedVote() {
-        RaftStorageMetadata written = writtenVote();
-        if (!written.equals(syncedVote)) {
-            try {
-                folder.syncNames();
-            } catch (ClosedByInterruptException _) {
-                return syncedVote;
-            } catch (IOException e) {
-                throw Fatal.stop("cannot sync the vote of " + folder.group(), e);
-            }
-            syncedVote = written;
-            host.witnesses().reportSoon();
-        }
-        return written;
-    }
-
-    private RaftStorageMetadata writtenVote() {
-        try {
-            return division.getRaftStorage().getMetadataFile().getMetadata();
-        } catch (IOException e) {
-            throw Fatal.stop("cannot read the term of " + folder.group(), e);
+    /** Ratis carries on with a term or an entry that it failed to save, and would promise it if it were asked again. */
+    void checkAllIsSaved() throws Refused {
+        if (applier.isOutOfRoom()) {
+            throw new Refused("the disk has refused this replica a write");
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.Raft;
@@ -98,7 +99,7 @@ final class Compaction {
             if (reserve.hasRoomFor(Math.min(bytes, StateMemory.LARGEST_COMPACTION_BYTES)) && state.compactDeletions()) {
                 nextRewrite = Deadline.after(Duration.ofSeconds(bytes / REWRITTEN_BYTES_A_SECOND));
             }
-        } catch (NotApplied _) {
+        } catch (NotApplied | OutOfRoom _) {
             // The replica has closed, or is to be replaced.
         }
     }

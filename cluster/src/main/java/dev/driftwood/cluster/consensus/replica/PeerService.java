@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
@@ -82,6 +83,8 @@ public record PeerService(
         try {
             return receipt.setHolds(replica.snapshots().add(page) && replicas.install(replica, entry, leadersEnd))
                     .build();
+        } catch (OutOfRoom _) {
+            throw new Refused("the disk is full");
         } catch (Damaged e) {
             host.identity().retire(String.valueOf(e.getMessage()));
             throw new Refused("this replica is damaged");

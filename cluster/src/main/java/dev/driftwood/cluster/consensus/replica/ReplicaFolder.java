@@ -43,7 +43,8 @@ record ReplicaFolder(GroupId group, Path path) {
             return List.of();
         }
         try (var paths = Files.list(groups)) {
-            return paths.map(path -> new ReplicaFolder(
+            return paths.filter(path -> path.getFileName().toString().matches("0|[1-9][0-9]{0,8}"))
+.map(path -> new ReplicaFolder(
                             GroupId.of(Integer.parseInt(path.getFileName().toString())), path))
                     .toList();
         }
@@ -66,6 +67,10 @@ record ReplicaFolder(GroupId group, Path path) {
 
     Path incoming() {
         return path.resolve("incoming");
+    }
+
+    boolean hasState() {
+        return !Files.notExists(state());
     }
 
     boolean isRemoved() {
@@ -136,6 +141,13 @@ record ReplicaFolder(GroupId group, Path path) {
     void prepare() throws IOException {
         Files.createDirectories(path);
         settle();
+        if (!log().isFormatted()) {
+            // The vote's file comes before all else, and is never deleted.
+            if (hasState() || past().isPresent()) {
+                throw new Damaged("the replica of " + group + " has lost its term and its vote");
+            }
+            log().format();
+        }
         if (Files.deleteIfExists(removed())) {
             SealedFile.syncFolder(path);
         }

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import java.util.HashMap;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
@@ -49,10 +51,17 @@ public final class Replicas implements AutoCloseable {
     /** Better to stop, and be started again, than to hang with the ports closed. */
     private static final Duration CLOSING_TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofSeconds(1);
+
     private final ReplicaHost host;
     private final Path root;
     private final Map<GroupId, LocalReplica> running;
     private final Consumer<Replica> onApplied;
+
+    /** What each replica had promised that was closed to be opened again, until the disk has room for that. */
+    private final Map<GroupId, Progress> reopening = new HashMap<>();
+
+    private Deadline nextOpening = Deadline.after(Duration.ZERO);
     private boolean closed;
 
     /** @param running an empty, concurrent map, which this class fills and others may read */
@@ -78,12 +87,15 @@ public final class Replicas implements AutoCloseable {
         return host.witnesses().isCleared() ? List.copyOf(running.values()) : List.of();
     }
 
-    /** Opens what is on the disk, and returns how far each group had got here, removed ones included. */
+    /** Opens what is on the disk, and returns how far each group had got here, removed ones included. It may be repeated if it fails. */
     synchronized List<Progress> openSaved() throws IOException {
         var found = new ArrayList<Progress>();
         for (ReplicaFolder folder : ReplicaFolder.allIn(host.identity().stateDir())) {
-            folder.settle();
-            found.add(folder.isRemoved() ? folder.past().orElseThrow() : extent(open(folder)));
+            LocalReplica opened = running.get(folder.group());
+            if (opened == null) {
+                folder.settle();
+            }
+            found.add(folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
         }
         return found;
     }
@@ -107,8 +119,8 @@ public final class Replicas implements AutoCloseable {
             early.snapshots().seedFrom(parent.state(), child).ifPresent(seed -> install(early, seed, seed));
         } else if (mayCreate(child)) {
             folder.prepare();
-            folder.log().format();
-            if (parent.state().seed(child, folder.incoming(), host.machines()).isPresent()) {
+            // One that has a state was closed for want of room.
+            if (!folder.hasState() && parent.state().seed(child, folder.incoming(), host.machines()).isPresent()) {
                 folder.adoptIncoming();
             }
             log.info("Starting a replica of {} from {}", child, parent.group());
@@ -147,17 +159,20 @@ public final class Replicas implements AutoCloseable {
     synchronized void reopen(LocalReplica replica) throws IOException {
         if (isCurrent(replica)) {
             replica.raft().shutOutPeersIf(() -> true);
-            Progress promised = replica.raft().progress();
+            reopening.put(replica.group(), replica.raft().progress());
             close(replica);
-            LocalReplica reopened = open(replica.folder());
-            if (Promises.isBroken(promised, extent(reopened))) {
-                close(reopened);
-                reopened = startOver(replica.folder(), Predecessor.UNKNOWN_END, "its log has lost entries");
-            }
-            if (Promises.isBroken(promised, extent(reopened))) {
-                throw new Damaged("the replica of " + replica.group() + " has lost its term or its vote");
+            if (host.reserve().isExhausted()) {
+                log.warn("The replica of {} stays closed until the disk has room", replica.group());
+            } else {
+                open(replica.folder());
             }
         }
+    }
+
+    /** Says that the disk has refused a write, so that no replica is opened for a moment. */
+    synchronized void noteOutOfRoom(Exception refusal) {
+        log.warn("The disk takes no writes, so a replica waits: {}", refusal.toString());
+        nextOpening = Deadline.after(PAUSE_WITHOUT_ROOM);
     }
 
     /** Empties a replica whose state is damaged, if it still follows the leader of that term. */
@@ -195,7 +210,11 @@ public final class Replicas implements AutoCloseable {
                 replica.snapshots().discard();
             }
             return true;
-        } catch (IOException e) {
+        } catch (IOException | OutOfRoom e) {
+            if (OutOfRoom.isShownBy(e)) {
+                noteOutOfRoom(e);
+                return false;
+            }
             throw Fatal.stop("cannot install a snapshot of " + replica.group(), e);
         }
     }
@@ -262,7 +281,8 @@ public final class Replicas implements AutoCloseable {
         return !closed
                 && !running.containsKey(group)
                 && host.witnesses().isVouchedFor()
-                && !host.reserve().isFull();
+                && nextOpening.hasPassed()
+                && !(reopening.containsKey(group) ? host.reserve().isExhausted() : host.reserve().isFull());
     }
 
     private boolean isCurrent(LocalReplica replica) {
@@ -271,14 +291,22 @@ public final class Replicas implements AutoCloseable {
 
     /** @throws Damaged if it cannot be opened even without its log and its state */
     private LocalReplica open(ReplicaFolder folder) throws IOException {
+        LocalReplica opened;
         try {
-            return openAsItIs(folder);
+            opened = openAsItIs(folder);
         } catch (Damaged e) {
-            if (host.reserve().isExhausted()) {
-                throw e;
-            }
-            return startOver(folder, Predecessor.UNKNOWN_END, String.valueOf(e.getMessage()));
+            opened = startOver(folder, Predecessor.UNKNOWN_END, String.valueOf(e.getMessage()));
         }
+        Progress promised = reopening.get(folder.group());
+        if (promised != null && Promises.isBroken(promised, extent(opened))) {
+            close(opened);
+            opened = startOver(folder, Predecessor.UNKNOWN_END, "its log has lost entries");
+            if (Promises.isBroken(promised, extent(opened))) {
+                throw new Damaged("the replica of " + folder.group() + " has lost its term or its vote");
+            }
+        }
+        reopening.remove(folder.group());
+        return opened;
     }
 
     private LocalReplica startOver(ReplicaFolder folder, LogPosition end, String why) throws IOException {

@@ -1,5 +1,8 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.consensus.wire.Progress;
+import java.util.List;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -127,7 +130,9 @@ public final class Upkeep implements AutoCloseable {
     }
 
     private void run() throws IOException, InterruptedException {
-        host.witnesses().start(replicas.openSaved());
+        while (!stopping && !openSaved()) {
+            Thread.sleep(RESTING_INTERVAL);
+        }
         while (!stopping) {
             beatTogether();
             guard(this::turn);
@@ -138,6 +143,23 @@ public final class Upkeep implements AutoCloseable {
             var _ = wakeUp.tryAcquire(nextTurn.remainingNanos(), TimeUnit.NANOSECONDS);
             wakeUp.drainPermits();
         }
+    }
+
+    /** Returns false if the disk has no room for that yet. */
+    private boolean openSaved() throws IOException {
+        List<Progress> found;
+        try {
+            found = replicas.openSaved();
+        } catch (IOException | OutOfRoom e) {
+            if (!OutOfRoom.isShownBy(e)) {
+                throw e;
+            }
+            replicas.noteOutOfRoom(e);
+            host.reserve().keepRoomForVotes();
+            return false;
+        }
+        host.witnesses().start(found);
+        return true;
     }
 
     /** A heartbeat costs mostly for waking threads with cold caches, so all groups send theirs at the same moment. */
@@ -255,12 +277,11 @@ public final class Upkeep implements AutoCloseable {
         } catch (NotApplied _) {
             // A replica closed, or a group did not answer. The next turn tries again.
         } catch (Damaged e) {
-            if (host.reserve().isExhausted()) {
-                throw Fatal.stop("the disk is too full to open a replica. Make room, and start the node again", e);
-            }
             host.identity().retire(String.valueOf(e.getMessage()));
         } catch (IOException | InterruptedException | RuntimeException e) {
-            if (!stopping) {
+            if (OutOfRoom.isShownBy(e)) {
+                replicas.noteOutOfRoom(e);
+            } else if (!stopping) {
                 throw Fatal.stop("cannot look after this node's replicas", e);
             }
         }

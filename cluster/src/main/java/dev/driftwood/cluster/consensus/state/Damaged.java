@@ -1,17 +1,18 @@
 package dev.driftwood.cluster.consensus.state;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Fatal;
-import java.nio.file.AccessDeniedException;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** A replica's files no longer hold what was written to them, so nothing may be answered from them. */
 public final class Damaged extends RuntimeException {
-    /** Neither Java nor RocksDB passes on the error's number, only its text. */
-    private static final List<String> NOT_THE_FILES_FAULT =
-            List.of("Too many open files", "Cannot allocate memory", "Permission denied");
+
+    /** How RocksDB says that a file is gone, or that the disk cannot read it. A write that fails proves neither. */
+    private static final Pattern GONE_OR_UNREADABLE = Pattern.compile(
+            "No such file or directory|While [a-z ]*read.*: (Input/output error|Structure needs cleaning|Bad message)");
 
     public Damaged(String what) {
         this(what, null);
@@ -22,20 +23,35 @@ public final class Damaged extends RuntimeException {
     }
 
     /**
-     * Stops the node instead if the failure says nothing about the files. A wrong limit is likely to be wrong on every
-     * node, and every copy would then be discarded.
+     * Only what proves damage counts as such. Any other cause, such as a wrong limit or a shared disk, is likely to be the
+     * same on every node, and every copy would then be discarded. So the node stops instead, unless room is all it lacks.
+     *
+     * @throws OutOfRoom if the disk has refused a write
      */
     public static Damaged shownBy(Throwable failure, String what) {
-        if (blamesTheProcess(failure)) {
-            throw Fatal.stop(what + ". Check this process's limits and rights, and start it again", failure);
+        if (isProvedBy(failure)) {
+            return new Damaged(what + ": " + failure, failure);
         }
-        return new Damaged(what + ": " + failure, failure);
+        if (OutOfRoom.isShownBy(failure)) {
+            throw new OutOfRoom(what, failure);
+        }
+        throw Fatal.stop(what + ". Check the disk, and this process's limits and rights, and start it again", failure);
     }
 
-    static boolean blamesTheProcess(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(cause -> cause instanceof OutOfMemoryError
-                        || cause instanceof AccessDeniedException
-                        || NOT_THE_FILES_FAULT.stream().anyMatch(String.valueOf(cause.getMessage())::contains));
+    static boolean isProvedBy(Throwable failure) {
+        // RocksDB calls it corruption if it cannot open a file that its manifest names, whatever the reason.
+        return !OutOfRoom.isShownBy(failure)
+                && switch (failure) {
+                    case Damaged _, InvalidProtocolBufferException _ -> true;
+                    case RocksDBException rocks -> isProvedBy(rocks.getStatus(), String.valueOf(rocks.getMessage()));
+                    // Ratis asserts that its segments fit together.
+                    case IllegalStateException broken when broken.getCause() == null -> true;
+                    default -> failure.getCause() != null && isProvedBy(failure.getCause());
+                };
+    }
+
+    private static boolean isProvedBy(@Nullable Status status, String message) {
+        return GONE_OR_UNREADABLE.matcher(message).find()
+                || (status != null && status.getCode() == Status.Code.Corruption && !message.contains("IO error"));
     }
 }

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * FULL       16 MiB                   nothing on this disk. The other voters carry on without it
  * </pre>
  *
+ * <p>Inodes count too: see {@link FreeSpace}.
+ *
  * <p>So the cluster's own writes stop while there is still room to delete, to expire and to settle. A disk becomes full
  * only if something else fills it. Even then elections go on, because a group without a leader cannot serve reads. Their
  * room is a file of ballast, so that nothing else on the machine can take it. It is given up a little at a time, or
@@ -38,7 +40,7 @@ public final class DiskReserve {
     private static final long SLICE_BYTES = 2 * MIB;
     private static final Duration SLICE_INTERVAL = Duration.ofMillis(150);
 
-    /** Enough for a vote in every group, which cannot wait for the next slice. */
+    /** Enough for a new leader's first entry, which cannot wait for the next slice. */
     private static final long CRUMB_BYTES = 256 << 10;
 
     /** However large the reserve is set, a small disk still gives most of its room to data. */
@@ -51,13 +53,13 @@ public final class DiskReserve {
     private final long criticalBytes;
     private volatile long lastUsableBytes;
     private final Path ballast;
-    private final FileStore disk;
+    private final Path folder;
     private volatile boolean full;
     private Deadline nextSlice = Deadline.after(Duration.ZERO);
 
     public DiskReserve(Path folder, long configuredBytes) throws IOException {
         ballast = folder.resolve("ballast");
-        disk = Files.getFileStore(folder);
+        this.folder = folder;
         reserveBytes = sizeOn(folder, configuredBytes);
         criticalBytes = Math.min(reserveBytes, CRITICAL_BELOW_BYTES);
         lastUsableBytes = usableBytes();
@@ -110,7 +112,7 @@ public final class DiskReserve {
         return full;
     }
 
-    /** Whether so little is left that only votes may be written. */
+    /** Whether so little is left that no entry may be taken. */
     public boolean isExhausted() {
         return isFull() && usableBytes() < EXHAUSTED_BELOW_BYTES;
     }
@@ -154,10 +156,6 @@ public final class DiskReserve {
     }
 
     private long usableBytes() {
-        try {
-            return disk.getUsableSpace();
-        } catch (IOException _) {
-            return 0;
-        }
+        return FreeSpace.under(folder).room();
     }
 }

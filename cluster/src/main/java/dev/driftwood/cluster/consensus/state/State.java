@@ -71,6 +71,7 @@ public final class State implements AutoCloseable {
 
     private boolean closed;
     private volatile boolean damaged;
+    private volatile boolean outOfRoom;
 
     /** Changes together with the database, under this object's monitor. */
     private volatile Mark mark;
@@ -96,7 +97,7 @@ public final class State implements AutoCloseable {
         }
         try {
             mark = storedMark();
-        } catch (Damaged e) {
+        } catch (RuntimeException e) {
             db.close();
             throw e;
         }
@@ -120,6 +121,11 @@ public final class State implements AutoCloseable {
 
     public boolean isDamaged() {
         return damaged;
+    }
+
+    /** Whether the disk has refused one of its writes. It then stands still until it is opened again. */
+    public boolean isOutOfRoom() {
+        return outOfRoom;
     }
 
     /** From now on nothing is read from it. Returns what to tell the caller that found the damage. */
@@ -322,13 +328,16 @@ public final class State implements AutoCloseable {
         }
     }
 
-    /** A background compaction that meets a bad checksum reports it through the next write. */
+    /**
+     * A background compaction or flush reports what it met through the next write.
+     *
+     * @throws OutOfRoom if that is all that is wrong
+     */
     private Damaged failedWrite(RocksDBException failure) {
-        Status status = failure.getStatus();
-        if (status != null && status.getCode() == Status.Code.Corruption) {
-            return Damaged.shownBy(failure, "the state of " + group + " is corrupt");
+        if (OutOfRoom.isShownBy(failure)) {
+            outOfRoom = true;
         }
-        throw Fatal.stop("cannot write the state of " + group, failure);
+        return Damaged.shownBy(failure, "cannot write the state of " + group);
     }
 
     private Mark storedMark() {
@@ -360,7 +369,7 @@ public final class State implements AutoCloseable {
 
         Still() throws NotApplied {
             handle.readLock().lock();
-            if (closed || damaged) {
+            if (closed || damaged || outOfRoom) {
                 handle.readLock().unlock();
                 throw new NotApplied("this node's replica of " + group + (damaged ? " is damaged" : " is closed"));
             }

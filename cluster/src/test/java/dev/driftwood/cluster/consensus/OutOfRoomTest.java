@@ -1,0 +1,204 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.FileTree;
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.state.DiskReserve;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A disk that takes no writes costs time, and nothing that it holds. */
+class OutOfRoomTest {
+    /** Several election timeouts. */
+    private static final Duration TIME_TO_GO_WRONG = Duration.ofSeconds(6);
+
+    private final List<Path> mounts = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void unmountAll() throws Exception {
+        while (!mounts.isEmpty()) {
+            run("umount", "--lazy", mounts.removeLast().toString());
+        }
+    }
+
+    @Test
+    void anElectionOnADiskWithoutAFreeByteLosesNothingAndEndsOnceThereIsRoom() throws Exception {
+        mountDisk(folder, "size=256m");
+        try (var cluster = clusterWithASavedWrite()) {
+            Path filler = fill(folder);
+            cluster.node(0).stop();
+            assertThatThrownBy(() -> cluster.node(1).append("refused", TIME_TO_GO_WRONG))
+                    .isInstanceOf(NotApplied.class);
+            Files.delete(filler);
+
+            assertThat(cluster.node(1).append("more")).isEqualTo(2);
+            assertNothingIsLostByARestart(cluster, "saved", "more");
+        }
+    }
+
+    @Test
+    void aReplicaThatCannotSaveATermNeitherStandsNorVotesUntilItCan() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            mountReadOnly(find(cluster.node(1).shardFolder(), "raft-meta").getFirst());
+            cluster.node(0).stop();
+            assertThatThrownBy(() -> cluster.node(2).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .isInstanceOf(NotApplied.class);
+            unmountAll();
+
+            assertThat(cluster.node(1).append("more")).isEqualTo(2);
+            assertNothingIsLostByARestart(cluster, "saved", "more");
+        }
+    }
+
+    @Test
+    void aReplicaThatCannotBeOpenedForWritingIsWaitedForAndNotDiscarded() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            Node node = cluster.node(1);
+            node.stop();
+            mountReadOnly(node.shardFolder().resolve("state"));
+            node.start();
+            cluster.node(0).stop();
+            assertThatThrownBy(() -> node.query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .isInstanceOf(NotApplied.class);
+            unmountAll();
+
+            cluster.node(0).start();
+            assertNothingIsLostByARestart(cluster, "saved");
+        }
+    }
+
+    @Test
+    void aStateThatCannotBeFlushedIsMadeAgainFromItsLog() throws Exception {
+        mountDisk(folder, "size=256m");
+        try (var cluster = clusterWithASavedWrite()) {
+            Replica replica = cluster.node(0).replica().orElseThrow();
+            Path filler = fill(folder);
+            assertThatThrownBy(() -> Gates.flush(replica)).isInstanceOf(OutOfRoom.class);
+            Files.delete(filler);
+
+            assertThat(cluster.node(1).items()).containsExactly("saved");
+            cluster.runUntil(() -> cluster.node(0).localItems().equals(List.of("saved")));
+            assertNothingIsLostByARestart(cluster, "saved");
+        }
+    }
+
+    @Test
+    void anEntryThatALogHadNoRoomForIsNotAcknowledged() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            // Only the log's own disk is small, so the node has no warning.
+            Node cramped = cluster.node(1);
+            cramped.stop();
+            Path log = find(cramped.shardFolder(), "current").getFirst();
+            Path aside = Files.move(log, folder.resolve("aside"));
+            mountDisk(Files.createDirectory(log), "size=400k");
+            run("cp", "-a", aside + "/.", log.toString());
+            cramped.start();
+            cluster.runUntil(() -> cramped.localItems().equals(List.of("saved")));
+            cluster.node(2).stop();
+
+            assertThatThrownBy(() -> cluster.node(0).append("x".repeat(512 << 10), TIME_TO_GO_WRONG))
+                    .isInstanceOf(GroupFailure.class);
+            run("mount", "-o", "remount,size=16m", log.toString());
+
+            assertThat(cramped.items()).startsWith("saved");
+            assertThat(cramped.hasRetired()).isFalse();
+            assertThat(cramped.shardFolder().resolve("damaged")).doesNotExist();
+        }
+    }
+
+    @Test
+    void inodesHaveAReserveAsBytesDo() throws Exception {
+        mountDisk(folder, "size=1g,nr_inodes=1024");
+        var reserve = new DiskReserve(folder, 256 << 20);
+        var levels = new ArrayList<DiskLevel>();
+        for (int file = 0; file < 1020; file++) {
+            Files.createFile(folder.resolve("empty-" + file));
+            var _ = reserve.isFull();
+            levels.add(reserve.level());
+        }
+        assertThat(levels.stream().distinct())
+                .containsExactly(DiskLevel.ROOMY, DiskLevel.LOW, DiskLevel.CRITICAL, DiskLevel.FULL);
+    }
+
+    private TestCluster clusterWithASavedWrite() throws Exception {
+        var cluster = new TestCluster(folder, 3);
+        cluster.settle();
+        cluster.node(0).append("saved");
+        cluster.runUntil(() -> IntStream.range(0, 3)
+                .allMatch(number -> cluster.node(number).localItems().equals(List.of("saved"))));
+        return cluster;
+    }
+
+    private static void assertNothingIsLostByARestart(TestCluster cluster, String... items) throws Exception {
+        List<Node> nodes = IntStream.range(0, 3).mapToObj(cluster::node).toList();
+        assertThat(nodes).noneMatch(Node::hasRetired);
+        nodes.forEach(Node::stop);
+        for (Node node : nodes) {
+            node.start();
+        }
+        cluster.runUntil(() -> nodes.stream().allMatch(node -> node.localItems().equals(List.of(items))));
+        assertThat(nodes)
+                .noneMatch(Node::hasRetired)
+                .noneMatch(node -> Files.exists(node.shardFolder().resolve("damaged")));
+    }
+
+    /** Takes every byte, and the ballast too, as a program does that goes on trying. */
+    private static Path fill(Path disk) throws IOException {
+        for (Path ballast : find(disk, "ballast")) {
+            FileTree.delete(ballast);
+        }
+        Path filler = disk.resolve("filler");
+        try (var out = new FileOutputStream(filler.toFile())) {
+            while (true) {
+                out.write(new byte[1 << 20]);
+            }
+        } catch (IOException _) {
+            return filler;
+        }
+    }
+
+    private static List<Path> find(Path root, String name) throws IOException {
+        try (var files = Files.walk(root)) {
+            return files.filter(file -> file.endsWith(name)).toList();
+        }
+    }
+
+    private void mountDisk(Path at, String options) throws Exception {
+        mount(at, "-t", "tmpfs", "-o", options, "small");
+    }
+
+    private void mountReadOnly(Path path) throws Exception {
+        mount(path, "--bind", "-o", "ro", path.toString());
+    }
+
+    private void mount(Path at, String... arguments) throws Exception {
+        var command = new ArrayList<>(List.of("mount"));
+        command.addAll(List.of(arguments));
+        command.add(at.toString());
+        assumeTrue(new ProcessBuilder(command).start().waitFor() == 0, "mounting needs root");
+        mounts.add(at);
+    }
+
+    private static void run(String... command) throws Exception {
+        assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
+    }
+}
