@@ -2,7 +2,6 @@ package dev.driftwood.cluster.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.FormatVersion;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,9 +75,10 @@ public final class Identity {
         }
         if (!sealed.isEmpty() || !copies.isEmpty()) {
             sealed.forEach(identity -> copies.add(identity.stateDir));
-            throw new IOException(("It is not clear which of %s is this node's. Nothing was changed. Leave only that one in"
-                            + " %s, under the name that the node gave it")
-                    .formatted(copies, members));
+            throw new IOException(
+                    ("It is not clear which of %s is this node's. Nothing was changed. Leave only that one in"
+                                    + " %s, under the name that the node gave it")
+                            .formatted(copies, members));
         }
         for (Path folder : unsealed) {
             Path aside = FileTree.unusedName(dataDir, RETIRED);

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.InvalidContinuationException;
 import java.io.IOException;

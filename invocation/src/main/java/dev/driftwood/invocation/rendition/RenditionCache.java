@@ -1,7 +1,7 @@
 package dev.driftwood.invocation.rendition;
 
-import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.invocation.wire.RenditionHeader;
 import dev.driftwood.invocation.wire.RenditionPiece;
 import java.io.FileNotFoundException;

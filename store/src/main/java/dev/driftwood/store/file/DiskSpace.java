@@ -1,8 +1,7 @@
 package dev.driftwood.store.file;
 
-import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
-import java.io.File;
+import dev.driftwood.cluster.consensus.state.FreeSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

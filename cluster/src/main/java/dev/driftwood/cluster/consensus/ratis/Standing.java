@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.consensus.ratis;
 
-import dev.driftwood.cluster.transport.CallFailed.Refused;
-import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
@@ -10,8 +8,7 @@ import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.Group;
-import java.io.IOException;
-import java.nio.channels.ClosedByInterruptException;
+import dev.driftwood.cluster.transport.CallFailed.Refused;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -28,7 +25,14 @@ final class Standing {
     private final Predecessor predecessor;
     private volatile LogPosition acknowledged = LogPosition.NONE;
 
-    Standing(ReplicaHost host, RaftServer.Division division, State state, LogFolder folder, VoteFile votes, Applier applier, Predecessor predecessor) {
+    Standing(
+            ReplicaHost host,
+            RaftServer.Division division,
+            State state,
+            LogFolder folder,
+            VoteFile votes,
+            Applier applier,
+            Predecessor predecessor) {
         this.host = host;
         this.division = division;
         this.state = state;

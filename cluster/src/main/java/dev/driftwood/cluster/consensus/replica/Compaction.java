@@ -1,10 +1,10 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Applied;

@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Pulse;

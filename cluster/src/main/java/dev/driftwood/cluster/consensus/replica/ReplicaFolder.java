@@ -44,7 +44,7 @@ record ReplicaFolder(GroupId group, Path path) {
         }
         try (var paths = Files.list(groups)) {
             return paths.filter(path -> path.getFileName().toString().matches("0|[1-9][0-9]{0,8}"))
-.map(path -> new ReplicaFolder(
+                    .map(path -> new ReplicaFolder(
                             GroupId.of(Integer.parseInt(path.getFileName().toString())), path))
                     .toList();
         }

@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import java.util.HashMap;
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
@@ -13,6 +11,7 @@ import dev.driftwood.cluster.consensus.ratis.Predecessor;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Progress;
@@ -30,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,7 +95,8 @@ public final class Replicas implements AutoCloseable {
             if (opened == null) {
                 folder.settle();
             }
-            found.add(folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
+            found.add(
+                    folder.isRemoved() ? folder.past().orElseThrow() : extent(opened == null ? open(folder) : opened));
         }
         return found;
     }
@@ -120,7 +121,10 @@ public final class Replicas implements AutoCloseable {
         } else if (mayCreate(child)) {
             folder.prepare();
             // One that has a state was closed for want of room.
-            if (!folder.hasState() && parent.state().seed(child, folder.incoming(), host.machines()).isPresent()) {
+            if (!folder.hasState()
+                    && parent.state()
+                            .seed(child, folder.incoming(), host.machines())
+                            .isPresent()) {
                 folder.adoptIncoming();
             }
             log.info("Starting a replica of {} from {}", child, parent.group());
@@ -282,7 +286,9 @@ public final class Replicas implements AutoCloseable {
                 && !running.containsKey(group)
                 && host.witnesses().isVouchedFor()
                 && nextOpening.hasPassed()
-                && !(reopening.containsKey(group) ? host.reserve().isExhausted() : host.reserve().isFull());
+                && !(reopening.containsKey(group)
+                        ? host.reserve().isExhausted()
+                        : host.reserve().isFull());
     }
 
     private boolean isCurrent(LocalReplica replica) {

@@ -1,8 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.consensus.wire.Progress;
-import java.util.List;
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -11,8 +8,10 @@ import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
+import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
