@@ -26,6 +26,7 @@
     <dependency><groupId>io.opentelemetry</groupId><artifactId>opentelemetry-exporter-sender-jdk</artifactId><scope>runtime</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>jul-to-slf4j</artifactId></dependency>
     <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-cluster</artifactId><type>test-jar</type></dependency>
+    <dependency><groupId>dev.driftwood</groupId><artifactId>driftwood-continuation</artifactId><type>test-jar</type></dependency>
     <dependency><groupId>net.jqwik</groupId><artifactId>jqwik</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>
   </dependencies>

@@ -1,6 +1,7 @@
 // Forks, and has its tasks behave as "case" says.
 
 #include <driftwood.h>
+#include <unistd.h>
 
 typedef struct {
   const char *name;
@@ -9,6 +10,13 @@ typedef struct {
 } shared;
 
 static dw_bytes nothing(size_t index, void *context) { return (dw_bytes){0}; }
+
+static dw_bytes draw(size_t index, void *context) {
+  unsigned long long word;
+  getentropy(&word, sizeof word);
+  printf("%llx ", word);
+  return (dw_bytes){0};
+}
 
 static dw_bytes task(size_t index, void *context) {
   shared *parent = context;
@@ -32,6 +40,10 @@ static dw_bytes task(size_t index, void *context) {
 int main(void) {
   shared parent = {dw_arg_string("case"), dw_open(dw_arg_string("source")), 0};
   size_t count = dw_arg_integer("tasks", 0, 1000);
+  if (strcmp(parent.name, "draw") == 0) {
+    for (int batch = 0; batch < 3; batch++) dw_fork(count, draw, NULL);
+    return draw(0, NULL), 0;
+  }
   printf("before,");
   dw_bytes *results = dw_fork(count, task, &parent);
   for (size_t i = 0; i < count; i++) printf("%d/%d,", results[i].bytes[0], results[i].bytes[1]);

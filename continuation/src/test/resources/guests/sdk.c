@@ -26,6 +26,18 @@ static void views(void) {
   pause_here();
 }
 
+static void sanitise(void) {
+  dw_view text = dw_map(dw_open("b/upload"), 0, SIZE_MAX);
+  for (size_t i = 0; i < text.length; i++) text.bytes[i] = text.bytes[i] == '<' ? '?' : text.bytes[i];
+  pause_here();
+  printf("%s", memchr(text.bytes, '<', text.length) ? "unsafe" : "safe");
+}
+
+static void write_nothing(void) {
+  dw_view view = dw_map(dw_open("b/one"), 0, SIZE_MAX);
+  dw_write("b/out", view.bytes + DW_PAGE_BYTES, 0);
+}
+
 static void changes(void) {
   dw_info first, second;
   printf("%d", dw_write_if("b/k", "one", 3, DW_IF_ABSENT, &first));
@@ -125,4 +137,5 @@ int main(void) {
 #define CASE(name) if (strcmp(dw_arg_string("case"), #name) == 0) name();
   CASE(views) CASE(changes) CASE(listing) CASE(json) CASE(hold) CASE(spin) CASE(spin_between_effects) CASE(bomb)
   CASE(flood_stdout) CASE(flood_stderr) CASE(flood_objects) CASE(flood_file) CASE(flood_effects) CASE(typed)
+  CASE(sanitise) CASE(write_nothing)
 }

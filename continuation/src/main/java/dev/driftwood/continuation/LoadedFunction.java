@@ -11,7 +11,7 @@ public interface LoadedFunction {
      * Rebuilds a continuation from exactly the bytes that {@link Continuation#encodeTo} wrote, which are only
      * borrowed. It runs no guest code, so any thread may call it.
      *
-     * @return the pending effect with its continuation, or {@link Step.Abandoned#OUT_OF_BUDGET}
+     * @return the same pending effect with its continuation, or {@link Step.Abandoned#OUT_OF_BUDGET}
      */
     Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException;
 

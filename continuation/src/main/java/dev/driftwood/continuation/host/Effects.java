@@ -11,11 +11,16 @@ import dev.driftwood.continuation.memory.Reservation;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Where a host call meets the world: each method returns the answer that has arrived, or else suspends the call. */
+/**
+ * Where a host call meets the world: each method returns the answer that has arrived, or else suspends the call. An answer
+ * is given only to an effect that equals the one that it was made for, in its key, version, range and bytes.
+ */
 final class Effects {
+    private record Arrival(Effect asked, Answer answer) {}
+
     private final Limits limits;
     private final Reservation reservation;
-    private @Nullable Answer arrived;
+    private @Nullable Arrival arrived;
     private int performed;
     private long writtenBytes;
 
@@ -53,27 +58,31 @@ final class Effects {
         performed += effects;
     }
 
-    /** The next effect asked for is the one that this answers, since nothing has changed since it was suspended. */
-    void deliver(Answer answer) {
-        arrived = answer;
+    /** The call that was suspended must ask for that effect first when it is repeated. */
+    void deliver(Effect asked, Answer answer) {
+        arrived = new Arrival(asked, answer);
+    }
+
+    void requireAnswerTaken() {
+        if (arrived != null) {
+            throw new IllegalStateException("a repeated call no longer asks for " + arrived.asked);
+        }
     }
 
     Answer perform(Effect effect) {
-        return take(attempt(effect));
+        return unlessRejected(attempt(effect));
     }
 
     /** As {@link #perform}, but a rejection is returned, and does not end the function. */
     Answer attempt(Effect effect) {
-        Answer answer = arrived;
-        if (answer == null) {
+        if (arrived == null) {
             requireAnotherEffect();
             if (effect instanceof Effect.Mutation) {
                 requireWritable(0);
             }
-            throw new Suspension(effect);
         }
+        Answer answer = answerTo(effect);
         performed++;
-        arrived = null;
         return answer;
     }
 
@@ -83,32 +92,26 @@ final class Effects {
 
     /** Not counted, because whether it is needed depends on where the function has been. */
     Answer.Bytes refetch(Effect.Read read) {
-        if (arrived == null) {
-            throw new Suspension(new Effect.Refetch(read));
-        }
-        return (Answer.Bytes) take(arrived);
+        return (Answer.Bytes) unlessRejected(answerTo(new Effect.Refetch(read)));
     }
 
     /** Not counted, because whether the run pauses is no choice of the function's. */
     void pauseBefore(InputLook look) {
-        if (arrived == null) {
-            throw new Suspension(new Effect.Look(look));
-        }
-        take(arrived);
+        unlessRejected(answerTo(new Effect.Look(look)));
     }
 
-    /** The effect is built only when it is yielded, because that copies its bytes. */
+    /** The effect is built only once it is paid for, because that copies its bytes. */
     Answer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
         if (arrived == null) {
             requireAnotherEffect();
             requireWritable(bytes);
             reservation.takeOnHeap(bytes);
-            throw new Suspension(mutation.get());
         }
+        Answer answer = answerTo(mutation.get());
         reservation.giveBackOnHeap(bytes);
         performed++;
         writtenBytes += bytes;
-        return take(arrived);
+        return unlessRejected(answer);
     }
 
     void requireWritable(long bytes) {
@@ -131,8 +134,19 @@ final class Effects {
         return new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
     }
 
-    private Answer take(Answer answer) {
+    private Answer answerTo(Effect effect) {
+        Arrival arrival = arrived;
+        if (arrival == null) {
+            throw new Suspension(effect);
+        }
+        if (!arrival.asked.equals(effect)) {
+            throw new IllegalStateException("the answer to " + arrival.asked + " has come to " + effect);
+        }
         arrived = null;
+        return arrival.answer;
+    }
+
+    private static Answer unlessRejected(Answer answer) {
         if (answer instanceof Answer.Rejected(var why)) {
             throw new Failure(Failed.REJECTED, why);
         }

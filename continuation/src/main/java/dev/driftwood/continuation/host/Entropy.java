@@ -35,9 +35,14 @@ final class Entropy {
                 .setElapsedNanos(elapsedNanos);
     }
 
-    /** Each task of a fork draws its own numbers. */
-    void branch(int task) {
-        randomState ^= Long.rotateLeft(0xD1B5_4A32_D192_ED03L * (task + 1), 29);
+    /**
+     * Each task of each fork draws its own numbers. The parent's state stays as it is, because a parent that has drawn
+     * nothing may be given another seed.
+     *
+     * @param fork which of the parent's effects the fork is
+     */
+    void branch(int fork, int task) {
+        randomState = mix(randomState ^ mix((long) fork << Integer.SIZE | task));
     }
 
     long now() {
@@ -85,7 +90,11 @@ final class Entropy {
     /** SplitMix64, written out because its state must travel and its output must never change with the JDK. */
     private long nextWord() {
         randomState += 0x9E37_79B9_7F4A_7C15L;
-        long word = (randomState ^ (randomState >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+        return mix(randomState);
+    }
+
+    private static long mix(long state) {
+        long word = (state ^ (state >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
         word = (word ^ (word >>> 27)) * 0x94D0_49BB_1331_11EBL;
         return word ^ (word >>> 31);
     }

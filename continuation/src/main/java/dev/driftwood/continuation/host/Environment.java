@@ -2,6 +2,7 @@ package dev.driftwood.continuation.host;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InputLook;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
@@ -76,7 +77,7 @@ public final class Environment {
         this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
         this.failure = owned.hasFailure() ? owned.getFailure() : null;
         this.readAhead = new ReadAhead(effects, reservation, slot, owned.getWindowsList());
-        this.views = new Views(slot, effects, views);
+        this.views = new Views(slot, effects, reservation, views);
         this.memory = new GuestMemory(slot, this.views);
         this.entropy = new Entropy(owned, looks);
         this.stdout = new Buffer(reservation, owned.getStdout());
@@ -160,13 +161,14 @@ public final class Environment {
     }
 
     /** Hands over the answer that the suspended call will find when it is repeated. */
-    public void deliver(Answer answer) {
-        effects.deliver(answer);
+    public void deliver(Effect asked, Answer answer) {
+        effects.deliver(asked, answer);
     }
 
     /** Suspends like a host call, until the memory is whole again after a move. */
     public void refetchViews() {
         views.refetch();
+        effects.requireAnswerTaken();
     }
 
     /** The function has failed. The guest's stack will be shown after what it logged. */
@@ -202,8 +204,8 @@ public final class Environment {
 
     /** What a task prints is added to what its parent has printed already. */
     void becomeTask(int index) {
+        entropy.branch(effects.performed(), index);
         effects.becomeTask();
-        entropy.branch(index);
         stdout.free();
         stderr.free();
     }

@@ -4,26 +4,34 @@ import static dev.driftwood.continuation.memory.Range.PAGE_BYTES;
 
 import dev.driftwood.continuation.Effect.Read;
 import dev.driftwood.continuation.memory.Range;
+import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.memory.Slot;
 import dev.driftwood.continuation.wire.ViewReference;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
+import java.util.function.Predicate;
 
 /**
  * The parts of memory that were mapped from objects. Pages that still hold the object's bytes travel as a reference,
  * and are fetched again before the function goes on.
  *
- * <p>To the kernel these pages are dirty like any other, so each has a fingerprint: two CRCs of different polynomials,
- * which together miss an accidental change once in 2^63. A function that forges one confuses only itself.
+ * <p>To the kernel these pages are dirty like any other, so each has a fingerprint. It is SHA-256, because whoever wrote the
+ * object can foresee the function's edits, and could make them cancel out in a checksum.
+ *
+ * <p>While views are being fetched again, those that are back travel whole. So a run that is captured then asks for the same
+ * view when it is restored, and fetches none twice.
  */
 final class Views {
     /** Anything smaller is cheaper to carry than to fetch again. */
     private static final int MIN_REFERENCE_BYTES = 64 << 10;
+
+    private static final int FINGERPRINT_BYTES = 32;
 
     /** An object's range and where in memory it belongs. Both are whole pages. */
     record Reference(long address, Read read) {
@@ -40,16 +48,24 @@ final class Views {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record View(Reference reference, long[] fingerprints) {}
+    private record View(Reference reference, byte[] fingerprints) {
+        boolean had(long page, byte[] fingerprint) {
+            int at = (int) ((page - reference.address) / PAGE_BYTES) * FINGERPRINT_BYTES;
+            return Arrays.equals(fingerprints, at, at + FINGERPRINT_BYTES, fingerprint, 0, FINGERPRINT_BYTES);
+        }
+    }
 
     private final Slot slot;
     private final Effects effects;
+    private final Reservation reservation;
     private final List<View> present = new ArrayList<>();
     private final List<Reference> leftBehind = new ArrayList<>();
+    private boolean isRefetching;
 
-    Views(Slot slot, Effects effects, List<ViewReference> references) {
+    Views(Slot slot, Effects effects, Reservation reservation, List<ViewReference> references) {
         this.slot = slot;
         this.effects = effects;
+        this.reservation = reservation;
         long previousEnd = 0;
         for (ViewReference wire : references) {
             var reference = new Reference(wire.getAddress(), Pin.fromWire(wire.getRange()));
@@ -66,20 +82,32 @@ final class Views {
     /** Notes that the read's bytes were just copied to this page. */
     void add(long address, Read read) {
         var written = new Range(address, address + read.length());
-        present.removeIf(view -> view.reference.pages().overlaps(written));
+        forget(view -> view.overlaps(written));
         var pages = new Range(address, written.end() & -PAGE_BYTES);
         if (pages.length() >= MIN_REFERENCE_BYTES) {
-            var fingerprints = new long[(int) (pages.length() / PAGE_BYTES)];
-            for (int i = 0; i < fingerprints.length; i++) {
-                fingerprints[i] = fingerprint(address + (long) i * PAGE_BYTES);
+            int bytes = (int) (pages.length() / PAGE_BYTES) * FINGERPRINT_BYTES;
+            reservation.takeOnHeap(bytes);
+            ByteBuffer fingerprints = ByteBuffer.allocate(bytes);
+            MessageDigest digest = sha256();
+            for (long page = pages.start(); page < pages.end(); page += PAGE_BYTES) {
+                fingerprints.put(fingerprint(page, digest));
             }
-            present.add(new View(new Reference(address, read).narrowedTo(pages), fingerprints));
+            present.add(new View(new Reference(address, read).narrowedTo(pages), fingerprints.array()));
         }
     }
 
     void forgetWithin(long start, long end) {
-        present.removeIf(view ->
-                view.reference.address >= start && view.reference.pages().end() <= end);
+        forget(view -> view.start() >= start && view.end() <= end);
+    }
+
+    private void forget(Predicate<Range> isGone) {
+        for (var each = present.iterator(); each.hasNext(); ) {
+            View view = each.next();
+            if (isGone.test(view.reference.pages())) {
+                each.remove();
+                reservation.giveBackOnHeap(view.fingerprints.length);
+            }
+        }
     }
 
     /** Suspends until every view that was left behind is back. */
@@ -92,7 +120,9 @@ final class Views {
         for (int i = 0; i < leftBehind.size(); ) {
             Reference reference = leftBehind.get(i);
             if (reference.pages().overlaps(range)) {
+                isRefetching = true;
                 effects.refetch(reference.read).copyTo(slot.bytes().asSlice(reference.address));
+                isRefetching = false;
                 leftBehind.remove(i);
                 add(reference.address, reference.read);
             } else {
@@ -104,18 +134,19 @@ final class Views {
     /** What need not travel, ascending. */
     List<Reference> untouched(List<Range> mustTravel) {
         var references = new ArrayList<>(leftBehind);
-        if (present.isEmpty()) {
+        if (present.isEmpty() || isRefetching) {
             return references;
         }
         var travelling = new BitSet();
         mustTravel.forEach(range ->
                 travelling.set((int) (range.start() / PAGE_BYTES), (int) Math.ceilDiv(range.end(), PAGE_BYTES)));
+        MessageDigest digest = sha256();
         for (View view : present) {
             var runs = new ArrayList<Range>();
-            for (int i = 0; i < view.fingerprints.length; i++) {
-                long start = view.reference.address + (long) i * PAGE_BYTES;
-                if (!travelling.get((int) (start / PAGE_BYTES)) && fingerprint(start) == view.fingerprints[i]) {
-                    Range.appendPage(runs, start);
+            Range pages = view.reference.pages();
+            for (long page = pages.start(); page < pages.end(); page += PAGE_BYTES) {
+                if (!travelling.get((int) (page / PAGE_BYTES)) && view.had(page, fingerprint(page, digest))) {
+                    Range.appendPage(runs, page);
                 }
             }
             runs.removeIf(run -> run.length() < MIN_REFERENCE_BYTES);
@@ -127,15 +158,19 @@ final class Views {
 
     /** What {@link #untouched} would add up to if the function has written to no view. */
     long presentBytes() {
-        return present.stream().mapToLong(view -> view.reference.read.length()).sum();
+        return isRefetching ? 0 : present.stream().mapToLong(view -> view.reference.read.length()).sum();
     }
 
-    private long fingerprint(long page) {
-        ByteBuffer bytes = slot.bytes().asSlice(page, PAGE_BYTES).asByteBuffer();
-        var first = new CRC32C();
-        first.update(bytes);
-        var second = new CRC32();
-        second.update(bytes.rewind());
-        return first.getValue() << 32 | second.getValue();
+    private byte[] fingerprint(long page, MessageDigest digest) {
+        digest.update(slot.bytes().asSlice(page, PAGE_BYTES).asByteBuffer());
+        return digest.digest();
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
     }
 }

@@ -93,7 +93,7 @@ public final class LocalRunner {
                 if (!(yielded.effect() instanceof Effect.Refetch)) {
                     if (moving) {
                         sizes.add(yielded.rest().encodedBytes());
-                        yielded = move(yielded.rest());
+                        yielded = move(yielded);
                     }
                     effects.add(yielded.effect());
                 }
@@ -115,7 +115,7 @@ public final class LocalRunner {
             while (ended.size() < fork.tasks()
                     && (ended.isEmpty() || ended.getLast().outcome() instanceof Outcome.Returned)) {
                 var task = new Answer.Task(ended.size(), cpuLeft.isNegative() ? Duration.ZERO : cpuLeft);
-                ended.add(handle(restore(encoded).rest().resume(task)));
+                ended.add(handle(restore(encoded).requireAt(fork).rest().resume(task)));
                 cpuLeft = cpuLeft.minus(ended.getLast().usage().cpu());
             }
             return new Answer.Joined(ended);
@@ -123,9 +123,9 @@ public final class LocalRunner {
     }
 
     /** Restores before it closes, so that the instance is certainly another one. */
-    private Step.Yielded move(Continuation here) {
-        try (here) {
-            return restore(here.encode());
+    private Step.Yielded move(Step.Yielded from) {
+        try (Continuation here = from.rest()) {
+            return restore(here.encode()).requireAt(from.effect());
         }
     }
 

@@ -11,8 +11,9 @@ public record Range(long start, long end) {
         return end - start;
     }
 
+    /** Whether they have an address in common, which an empty range never has. */
     public boolean overlaps(Range other) {
-        return start < other.end && other.start < end;
+        return Math.max(start, other.start) < Math.min(end, other.end);
     }
 
     public static long totalLength(List<Range> ranges) {

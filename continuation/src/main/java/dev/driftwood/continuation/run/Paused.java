@@ -33,7 +33,7 @@ final class Paused implements Continuation {
             run.close();
             throw new IllegalArgumentException(answer + " does not answer " + effect);
         }
-        return run.resume(answer);
+        return run.resume(effect, answer);
     }
 
     @Override

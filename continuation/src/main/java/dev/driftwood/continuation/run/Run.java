@@ -80,14 +80,14 @@ final class Run {
         return supervised(this::runGuest);
     }
 
-    Step resume(Answer answer) {
+    Step resume(Effect asked, Answer answer) {
         if (answer instanceof Answer.Task task) {
             limits = limits.withCpu(task.cpuLimit());
             cpuNanos = 0;
         } else if (answer instanceof Answer.Joined joined) {
             cpuNanos += joined.cpu().toNanos();
         }
-        environment.deliver(answer);
+        environment.deliver(asked, answer);
         return carryOn();
     }
 

@@ -26,6 +26,13 @@ class ForkTest {
         assertThat(stdout(run("plain", 0, Limits.DEFAULT))).isEqualTo("before,0");
     }
 
+    @Test
+    void noTwoTasksDrawTheSameRandomNumbersEvenInDifferentForks() {
+        assertThat(stdout(run("draw", 4, Limits.DEFAULT)).split(" "))
+                .hasSize(3 * 4 + 1)
+                .doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "fail,3,second",

@@ -35,9 +35,11 @@ public final class Lodger implements Supervisor, AutoCloseable {
 
     /** The same step, but its continuation and all that follow may be spilled while they wait. */
     public Step park(Step step, LoadedFunction function) {
-        return step instanceof Step.Yielded(var effect, var rest)
-                ? new Step.Yielded(effect, Parked.of(rest, remainderAt(effect), function, this, lodgings))
-                : step;
+        if (!(step instanceof Step.Yielded paused)) {
+            return step;
+        }
+        return new Step.Yielded(
+                paused.effect(), Parked.of(paused, remainderAt(paused.effect()), function, this, lodgings));
     }
 
     /** Spilling takes only the continuation out of memory, and neither its effect nor its owner. */

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.memory;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Step;
@@ -30,6 +31,7 @@ final class Parked implements Continuation {
     /** Resumed or closed. */
     private record Gone() implements State {}
 
+    private final Effect pending;
     private final LoadedFunction function;
     private final Lodger lodger;
     private final Lodgings lodgings;
@@ -40,7 +42,9 @@ final class Parked implements Continuation {
     private final ReentrantLock lock = new ReentrantLock();
     private State state;
 
-    private Parked(Continuation rest, long remainderBytes, LoadedFunction function, Lodger lodger, Lodgings lodgings) {
+    private Parked(Step.Yielded step, long remainderBytes, LoadedFunction function, Lodger lodger, Lodgings lodgings) {
+        Continuation rest = step.rest();
+        pending = step.effect();
         this.remainderBytes = remainderBytes;
         this.function = function;
         this.lodger = lodger;
@@ -52,8 +56,8 @@ final class Parked implements Continuation {
 
     /** @param remainderBytes the cost of what its owner keeps in memory while it waits, such as the bytes of a write */
     static Parked of(
-            Continuation rest, long remainderBytes, LoadedFunction function, Lodger lodger, Lodgings lodgings) {
-        var parked = new Parked(rest, remainderBytes, function, lodger, lodgings);
+            Step.Yielded step, long remainderBytes, LoadedFunction function, Lodger lodger, Lodgings lodgings) {
+        var parked = new Parked(step, remainderBytes, function, lodger, lodgings);
         lodgings.add(parked);
         return parked;
     }
@@ -104,7 +108,7 @@ final class Parked implements Continuation {
             case InMemory(var rest) -> rest.resume(answer);
             case OnDisk(var spill, var _) -> {
                 Step restored = restore(spill);
-                yield restored instanceof Step.Yielded(var _, var rest) ? rest.resume(answer) : restored;
+                yield restored instanceof Step.Yielded copy ? copy.requireAt(pending).rest().resume(answer) : restored;
             }
             case Gone() -> throw used();
         };
