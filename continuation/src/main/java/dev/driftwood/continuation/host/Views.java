@@ -158,7 +158,11 @@ final class Views {
 
     /** What {@link #untouched} would add up to if the function has written to no view. */
     long presentBytes() {
-        return isRefetching ? 0 : present.stream().mapToLong(view -> view.reference.read.length()).sum();
+        return isRefetching
+                ? 0
+                : present.stream()
+                        .mapToLong(view -> view.reference.read.length())
+                        .sum();
     }
 
     private byte[] fingerprint(long page, MessageDigest digest) {

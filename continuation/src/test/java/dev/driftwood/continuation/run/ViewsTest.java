@@ -40,7 +40,8 @@ class ViewsTest {
         // Squaring a generator three times spreads its terms a byte apart, and leaves it a multiple of itself.
         BigInteger product = BigInteger.ZERO;
         for (int bit = 0; bit <= Integer.SIZE; bit++) {
-            product = product.xor(BigInteger.valueOf(CRC_32 * (CRC_32C >> bit & 1)).shiftLeft(bit));
+            product = product.xor(
+                    BigInteger.valueOf(CRC_32 * (CRC_32C >> bit & 1)).shiftLeft(bit));
         }
         for (int bit = 0; bit < product.bitLength(); bit++) {
             if (product.testBit(bit)) {

@@ -108,7 +108,9 @@ final class Parked implements Continuation {
             case InMemory(var rest) -> rest.resume(answer);
             case OnDisk(var spill, var _) -> {
                 Step restored = restore(spill);
-                yield restored instanceof Step.Yielded copy ? copy.requireAt(pending).rest().resume(answer) : restored;
+                yield restored instanceof Step.Yielded copy
+                        ? copy.requireAt(pending).rest().resume(answer)
+                        : restored;
             }
             case Gone() -> throw used();
         };

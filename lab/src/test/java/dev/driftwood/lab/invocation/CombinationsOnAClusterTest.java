@@ -103,13 +103,15 @@ class CombinationsOnAClusterTest {
 
     private void call(LabNode gateway, SelfCheck check, int seed, int late) {
         String log = nameOnALiveShard();
-        InvocationReply reply = cluster.invoke(gateway, log, "check", check.arguments(seed, late, log, nameOnALiveShard()));
+        InvocationReply reply =
+                cluster.invoke(gateway, log, "check", check.arguments(seed, late, log, nameOnALiveShard()));
         if (reply.errorCode().equals("timed_out")) {
             // The nodes are overloaded on purpose. Only what they answer is judged here, and not when.
             return;
         }
         assertThat(reply.state()).as("seed %d: %s", seed, reply).isEqualTo("succeeded");
-        String saved = Retrying.untilOk(PATIENCE, () -> gateway.client().get(log)).text();
+        String saved =
+                Retrying.untilOk(PATIENCE, () -> gateway.client().get(log)).text();
         assertThat(reply.result())
                 .as("seed %d", seed)
                 .isEqualTo(saved + reply.writes().size())
@@ -128,7 +130,8 @@ class CombinationsOnAClusterTest {
     /** An id that looks like an object's name has its home where that object would be. */
     private String nameOnALiveShard() {
         return Stream.generate(() -> "test/" + names.incrementAndGet())
-                .filter(name -> !survivors.getLast().client().replicas(name).nodes().containsAll(victims))
+                .filter(name ->
+                        !survivors.getLast().client().replicas(name).nodes().containsAll(victims))
                 .findFirst()
                 .orElseThrow();
     }
