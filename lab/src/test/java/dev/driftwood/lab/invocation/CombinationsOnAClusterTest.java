@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,8 +49,8 @@ class CombinationsOnAClusterTest {
     private List<String> victims;
     private List<LabNode> survivors;
 
-    @Test
-    void everyCallThatSucceedsHasSeenAndSavedTheRightBytes() throws IOException {
+    @BeforeEach
+    void start() {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(5, 0)
                 .withSetting("placement", "ship")
                 .withSetting("memory", "1g")
@@ -60,6 +61,10 @@ class CombinationsOnAClusterTest {
         survivors = cluster.nodes().nodes().stream()
                 .filter(node -> !victims.contains(node.name()))
                 .toList();
+    }
+
+    @Test
+    void everyCallThatSucceedsHasSeenAndSavedTheRightBytes() throws IOException {
         List<String> sources =
                 Stream.generate(this::nameOnALiveShard).limit(SelfCheck.SOURCES).toList();
         var light = new SelfCheck(sources, 2, 2048);
