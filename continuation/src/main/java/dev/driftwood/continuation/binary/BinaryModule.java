@@ -22,7 +22,8 @@ public final class BinaryModule {
     /** A longer function is not copied into a changed module, so most of a large one stays in its file. */
     private static final int MIN_SHARED_BYTES = 512;
 
-    private static final List<Integer> SECTION_ORDER = List.of(
+    /** Each may come once, but for custom sections, which may also come anywhere. */
+    public static final List<Integer> SECTION_ORDER = List.of(
             SectionId.TYPE,
             SectionId.IMPORT,
             SectionId.FUNCTION,

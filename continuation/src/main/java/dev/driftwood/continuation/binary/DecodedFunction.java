@@ -9,11 +9,16 @@ import java.util.List;
  *
  * @param locals its parameters, and then its other locals
  * @param body the block that the last instruction closes, and that no instruction opens
+ * @param hasDeadCode whether any instruction was left out
  */
 public record DecodedFunction(
-        Signature signature, List<ValueType> locals, ControlBlock body, List<TypedInstruction> instructions) {
+        Signature signature,
+        List<ValueType> locals,
+        ControlBlock body,
+        List<TypedInstruction> instructions,
+        boolean hasDeadCode) {
 
-    /** Types are not checked. Code that makes no sense at all causes a {@link RuntimeException}. */
+    /** Throws {@link IllegalArgumentException}, with the reason, unless the code is valid. */
     public static DecodedFunction of(ModuleDeclarations module, int function, ByteString code) {
         return new FunctionDecoder(module, module.signatureOf(function), code).decode();
     }

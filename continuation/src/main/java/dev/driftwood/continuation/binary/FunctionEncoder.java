@@ -94,6 +94,13 @@ public final class FunctionEncoder {
         return this;
     }
 
+    /** Pushes the positive quiet NaN without a payload. */
+    public FunctionEncoder canonicalNan(ValueType type) {
+        code.bytes(Opcodes.I32_CONST + type.index).bytes(new int[type.bytes() - 2]);
+        code.bytes(type == ValueType.F32 ? 0xC0 : 0xF8, 0x7F);
+        return this;
+    }
+
     public FunctionEncoder load(ValueType type, int offset) {
         code.bytes(Opcodes.I32_LOAD + type.index, 0).u32(offset);
         return this;

@@ -1,5 +1,7 @@
 package dev.driftwood.continuation.binary;
 
+import static dev.driftwood.continuation.binary.Decoder.require;
+
 import java.io.ByteArrayInputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,9 @@ import run.endive.wasm.types.ActiveElement;
 import run.endive.wasm.types.Element;
 import run.endive.wasm.types.ExternalType;
 import run.endive.wasm.types.FunctionImport;
+import run.endive.wasm.types.MutabilityType;
 import run.endive.wasm.types.OpCode;
+import run.endive.wasm.types.ValType;
 
 /**
  * Everything that a function's instructions can refer to by index. The module must import only functions, have only
@@ -21,11 +25,16 @@ import run.endive.wasm.types.OpCode;
 public final class ModuleDeclarations {
     private final WasmModule module;
     private final List<Signature> types;
+    private final List<Signature> tags;
 
     private ModuleDeclarations(WasmModule module) {
         this.module = module;
         this.types =
                 Arrays.stream(module.typeSection().types()).map(Signature::of).toList();
+        this.tags = module.tagSection().stream()
+                .flatMap(section -> Arrays.stream(section.types()))
+                .map(tag -> types.get(tag.typeIdx()))
+                .toList();
     }
 
     public static ModuleDeclarations of(BinaryModule module) {
@@ -64,22 +73,41 @@ public final class ModuleDeclarations {
         return types;
     }
 
+    Signature type(int index) {
+        require(index >= 0 && index < types.size(), "it names a type that does not exist");
+        return types.get(index);
+    }
+
     public int typeIndexOf(int function) {
+        require(function < functionCount(), "it names a function that does not exist");
         return function < importCount()
                 ? ((FunctionImport) module.importSection().getImport(function)).typeIndex()
                 : module.functionSection().getFunctionType(function - importCount());
     }
 
     public Signature signatureOf(int function) {
-        return types.get(typeIndexOf(function));
+        return type(typeIndexOf(function));
     }
 
-    /** The types of the values that each kind of exception carries. */
-    public List<List<ValueType>> tags() {
-        return module.tagSection().stream()
-                .flatMap(section -> Arrays.stream(section.types()))
-                .map(tag -> types.get(tag.typeIdx()).parameters())
-                .toList();
+    /** The types of the values that one kind of exception carries. */
+    List<ValueType> tag(int index) {
+        require(index < tags.size(), "it names a tag that does not exist");
+        return tags.get(index).parameters();
+    }
+
+    boolean hasMemory() {
+        return module.memorySection()
+                .filter(section -> section.memoryCount() > 0)
+                .isPresent();
+    }
+
+    boolean hasTableOfFunctions() {
+        return module.tableSection().tableCount() > 0
+                && module.tableSection().getTable(0).elementType().equals(ValType.FuncRef);
+    }
+
+    boolean isMutable(int global) {
+        return module.globalSection().getGlobal(global).mutabilityType() == MutabilityType.Var;
     }
 
     public int globalCount() {
@@ -87,6 +115,7 @@ public final class ModuleDeclarations {
     }
 
     public ValueType typeOfGlobal(int index) {
+        require(index < globalCount(), "it names a global that does not exist");
         return ValueType.ofCode(
                 module.globalSection().getGlobal(index).valueType().opcode());
     }

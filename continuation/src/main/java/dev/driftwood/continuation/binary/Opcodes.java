@@ -1,8 +1,14 @@
 package dev.driftwood.continuation.binary;
 
+import static dev.driftwood.continuation.binary.Decoder.require;
+import static dev.driftwood.continuation.binary.ValueType.I32;
+
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import run.endive.wasm.types.OpCode;
 
@@ -50,32 +56,53 @@ public final class Opcodes {
     /** The first byte of the saturating conversions, and of the instructions on ranges of memory. */
     public static final int PREFIX = 0xFC;
 
-    /** As a power of two. A larger number would also say that the index of a memory follows. */
-    private static final long MAX_ALIGNMENT = 3;
+    /** The numeric and memory instructions that a function may have, without the prefix and with it. */
+    private static final int LAST_PLAIN = 0xC4;
 
-    private static final long MAX_OFFSET = 0xFFFF_FFFFL;
+    private static final Set<Integer> PREFIXED = Set.of(0, 1, 2, 3, 4, 5, 6, 7, 10, 11);
 
+    private static final Pattern ACCESS = Pattern.compile("(LOAD|STORE)(\\d*)(_[SU])?");
+    private static final Pattern CONVERSION = Pattern.compile(".*_([IF](32|64))(_[SU])?");
     private static final Pattern TEST = Pattern.compile("(EQZ|EQ|NE|LT|GT|LE|GE)(_[SU])?");
     private static final Pattern BINARY = Pattern.compile(
             "(EQ|NE|LT|GT|LE|GE|ADD|SUB|MUL|DIV|REM|AND|OR|XOR|SHL|SHR|ROTL|ROTR|MIN|MAX|COPYSIGN)(_[SU])?");
 
-    /** How many operands an instruction takes, and the types that it leaves. Numbers or raw bytes may follow it. */
-    public record Shape(
-            OpCode opcode, int operands, List<ValueType> results, int followingNumbers, int followingBytes) {
+    /**
+     * The types that an instruction takes and leaves.
+     *
+     * @param accessBytes how many bytes it loads or stores, or else zero
+     */
+    public record Shape(OpCode opcode, List<ValueType> parameters, List<ValueType> results, int accessBytes) {
         public boolean accessesMemory() {
-            return followingNumbers == 2;
+            return accessBytes > 0;
+        }
+
+        boolean needsMemory() {
+            return accessesMemory() || opcode.name().startsWith("MEMORY_");
         }
 
         /** Reads all that follows, and returns the bits of a constant or the offset of an access. */
         public long readImmediate(Decoder in) {
-            long value = 0;
-            for (int i = 0; i < followingNumbers; i++) {
-                value = accessesMemory() ? in.u64() : in.s64();
-                if (accessesMemory() && Long.compareUnsigned(value, i == 0 ? MAX_ALIGNMENT : MAX_OFFSET) > 0) {
-                    throw new IllegalArgumentException("the alignment or the offset of an access is too large");
-                }
+            if (accessesMemory()) {
+                require(in.u32() <= Integer.numberOfTrailingZeros(accessBytes), "an access's alignment is too large");
+                return in.fullU32();
             }
-            for (int i = 0; i < followingBytes; i++) {
+            return switch (opcode) {
+                case I32_CONST -> in.s32();
+                case I64_CONST -> in.s64();
+                case F32_CONST -> readRaw(in, Float.BYTES);
+                case F64_CONST -> readRaw(in, Double.BYTES);
+                case MEMORY_SIZE, MEMORY_GROW, MEMORY_FILL, MEMORY_COPY -> {
+                    require(readRaw(in, opcode == OpCode.MEMORY_COPY ? 2 : 1) == 0, "it names a second memory");
+                    yield 0;
+                }
+                default -> 0;
+            };
+        }
+
+        private static long readRaw(Decoder in, int bytes) {
+            long value = 0;
+            for (int i = 0; i < bytes; i++) {
                 value |= (long) in.u8() << (Byte.SIZE * i);
             }
             return value;
@@ -89,7 +116,16 @@ public final class Opcodes {
 
     /** Reads the rest of the opcode of a numeric or memory instruction, whose first byte has been read. */
     public static Shape readShape(int first, Decoder in) {
-        return shapeOf(first == PREFIX ? (PREFIX << 8) | in.u32() : first);
+        if (first != PREFIX) {
+            require(first >= I32_LOAD && first <= LAST_PLAIN, "it has an unknown instruction");
+            return shapeOf(first);
+        }
+        return prefixedShape(in.u32());
+    }
+
+    public static Shape prefixedShape(int second) {
+        require(PREFIXED.contains(second), "it has an unknown instruction");
+        return shapeOf(PREFIX << 8 | second);
     }
 
     public static Shape shapeOf(int opcode) {
@@ -149,14 +185,9 @@ public final class Opcodes {
 
     private static Shape deriveShape(OpCode opcode) {
         return switch (opcode) {
-            case MEMORY_SIZE -> new Shape(opcode, 0, List.of(ValueType.I32), 1, 0);
-            case MEMORY_GROW -> new Shape(opcode, 1, List.of(ValueType.I32), 1, 0);
-            case MEMORY_FILL -> new Shape(opcode, 3, List.of(), 1, 0);
-            case MEMORY_COPY -> new Shape(opcode, 3, List.of(), 2, 0);
-            case I32_CONST -> new Shape(opcode, 0, List.of(ValueType.I32), 1, 0);
-            case I64_CONST -> new Shape(opcode, 0, List.of(ValueType.I64), 1, 0);
-            case F32_CONST -> new Shape(opcode, 0, List.of(ValueType.F32), 0, Float.BYTES);
-            case F64_CONST -> new Shape(opcode, 0, List.of(ValueType.F64), 0, Double.BYTES);
+            case MEMORY_SIZE -> new Shape(opcode, List.of(), List.of(I32), 0);
+            case MEMORY_GROW -> new Shape(opcode, List.of(I32), List.of(I32), 0);
+            case MEMORY_FILL, MEMORY_COPY -> new Shape(opcode, List.of(I32, I32, I32), List.of(), 0);
             default -> {
                 String[] typeAndOperation = opcode.name().split("_", 2);
                 yield deriveShape(opcode, ValueType.valueOf(typeAndOperation[0]), typeAndOperation[1]);
@@ -165,13 +196,17 @@ public final class Opcodes {
     }
 
     private static Shape deriveShape(OpCode opcode, ValueType type, String operation) {
-        if (operation.startsWith("LOAD")) {
-            return new Shape(opcode, 1, List.of(type), 2, 0);
+        Matcher access = ACCESS.matcher(operation);
+        if (access.matches()) {
+            int bytes = access.group(2).isEmpty() ? type.bytes() : Integer.parseInt(access.group(2)) / Byte.SIZE;
+            return operation.startsWith("LOAD")
+                    ? new Shape(opcode, List.of(I32), List.of(type), bytes)
+                    : new Shape(opcode, List.of(I32, type), List.of(), bytes);
         }
-        if (operation.startsWith("STORE")) {
-            return new Shape(opcode, 2, List.of(), 2, 0);
-        }
-        ValueType result = TEST.matcher(operation).matches() ? ValueType.I32 : type;
-        return new Shape(opcode, BINARY.matcher(operation).matches() ? 2 : 1, List.of(result), 0, 0);
+        Matcher conversion = CONVERSION.matcher(operation);
+        ValueType operand = conversion.matches() ? ValueType.valueOf(conversion.group(1)) : type;
+        int operands = operation.equals("CONST") ? 0 : BINARY.matcher(operation).matches() ? 2 : 1;
+        ValueType result = TEST.matcher(operation).matches() ? I32 : type;
+        return new Shape(opcode, Collections.nCopies(operands, operand), List.of(result), 0);
     }
 }

@@ -7,13 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The types on the operand stack at one point of a function. It is immutable, so many points can share its bottom. */
 public final class OperandStack {
-    static final OperandStack EMPTY = new OperandStack(null, ValueType.I32, 0);
+    static final OperandStack EMPTY = new OperandStack(null, null, 0);
 
     private final @Nullable OperandStack below;
-    private final ValueType top;
+
+    /** Only in code that can never run may it be unknown. */
+    private final @Nullable ValueType top;
+
     private final int height;
 
-    private OperandStack(@Nullable OperandStack below, ValueType top, int height) {
+    private OperandStack(@Nullable OperandStack below, @Nullable ValueType top, int height) {
         this.below = below;
         this.top = top;
         this.height = height;
@@ -27,7 +30,7 @@ public final class OperandStack {
     public List<ValueType> top(int count) {
         var types = new ArrayList<ValueType>(count);
         for (OperandStack rest = this; types.size() < count; rest = rest.pop(1)) {
-            types.add(rest.top);
+            types.add(Objects.requireNonNull(rest.top));
         }
         return types.reversed();
     }
@@ -41,6 +44,15 @@ public final class OperandStack {
             rest = Objects.requireNonNull(rest.below);
         }
         return rest;
+    }
+
+    @Nullable
+    ValueType topIfKnown() {
+        return top;
+    }
+
+    OperandStack pushUnknown() {
+        return new OperandStack(this, null, height + 1);
     }
 
     OperandStack push(List<ValueType> types) {

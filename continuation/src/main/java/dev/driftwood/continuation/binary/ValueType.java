@@ -24,7 +24,12 @@ public enum ValueType {
         this.bytesOfZero = bytesOfZero;
     }
 
+    static boolean isCode(int code) {
+        return code <= CODE_OF_I32 && code > CODE_OF_I32 - ALL.size();
+    }
+
     public static ValueType ofCode(int code) {
+        Decoder.require(isCode(code), "a value has no known type");
         return ALL.get(CODE_OF_I32 - code);
     }
 

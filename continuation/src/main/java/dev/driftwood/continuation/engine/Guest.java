@@ -2,7 +2,7 @@ package dev.driftwood.continuation.engine;
 
 /** One instance of a module, used by one thread at a time. Its whole state is its memory and its globals. */
 public interface Guest {
-    /** Counted, not left to the thread's stack, so that whether a recursion fits never depends on the JIT. */
+    /** Counted, so that whether a recursion with frames of an ordinary size fits never depends on the engine. */
     int MAX_CALL_DEPTH = 50_000;
 
     /** The one export that the platform calls. */

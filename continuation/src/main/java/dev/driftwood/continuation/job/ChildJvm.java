@@ -30,6 +30,9 @@ public final class ChildJvm {
     /** A real module takes a tenth of that time on an idle core. */
     private static final long INPUT_BYTES_PER_TIME_LIMIT = 16L << 20;
 
+    private static final Duration BASE_CPU = Duration.ofSeconds(60);
+    private static final long INPUT_BYTES_PER_CPU_SECOND = 32 << 10;
+
     private static final int REJECTED = 65;
 
     /** The JVM's status for {@code ExitOnOutOfMemoryError}. */
@@ -45,6 +48,7 @@ public final class ChildJvm {
     public static void run(Job job, long inputBytes, Runnable meanwhile, Class<?> main, String... arguments)
             throws InvalidModuleException, IOException {
         Duration limit = timeLimitFor(inputBytes);
+        job.allowCpu(BASE_CPU.plusSeconds(inputBytes / INPUT_BYTES_PER_CPU_SECOND));
         long besideHeap = inputBytes < LONG_RUNNING_INPUT_BYTES ? JVM_BYTES : 3 * JVM_BYTES;
         long most =
                 Math.min(BASE_HEAP_BYTES + MOST_HEAP_PER_INPUT_BYTE * inputBytes, job.memoryLimitBytes() - besideHeap);

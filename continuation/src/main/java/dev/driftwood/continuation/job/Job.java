@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -48,6 +49,11 @@ public final class Job implements AutoCloseable {
 
     private Duration totalTime = Duration.ZERO;
 
+    /** The CPU time that its commands have used, and how much that may become. */
+    private Duration cpuTime = Duration.ZERO;
+
+    private Duration cpuLimit = ChronoUnit.FOREVER.getDuration();
+
     public Job() throws IOException {
         this(JobMemory.UNBUDGETED);
     }
@@ -68,6 +74,22 @@ public final class Job implements AutoCloseable {
 
     public long memoryLimitBytes() {
         return memory.limitBytes();
+    }
+
+    /**
+     * From now on its commands may use this much CPU time together. The time limits are long, because on a busy node they
+     * mostly wait. This one can be in proportion to the module, so that a small one cannot keep a compiler busy for long.
+     */
+    public void allowCpu(Duration more) {
+        cpuLimit = cpuTime.plus(more);
+    }
+
+    public Duration cpuTime() {
+        return cpuTime;
+    }
+
+    public boolean isOutOfCpu() {
+        return cpuTime.compareTo(cpuLimit) > 0;
     }
 
     /** Returns the exit status. */
@@ -123,6 +145,7 @@ public final class Job implements AutoCloseable {
     /** Empty if the processes were killed because their lease could not grow. */
     private OptionalInt runWhileLeased(ProcessBuilder command, Duration limit, Runnable meanwhile)
             throws IOException, InvalidModuleException, InterruptedException {
+        Duration cpuBefore = cpuTime;
         try (var processes = new ProcessTree(command)) {
             for (long samples = limit.dividedBy(SAMPLE_INTERVAL); samples > 0; samples--) {
                 totalTime = totalTime.plus(SAMPLE_INTERVAL);
@@ -134,6 +157,11 @@ public final class Job implements AutoCloseable {
                 }
                 if (samples % Duration.ofSeconds(1).dividedBy(SAMPLE_INTERVAL) == 0) {
                     meanwhile.run();
+                    cpuTime = Collections.max(List.of(cpuTime, cpuBefore.plus(processes.cpuTime())));
+                    if (isOutOfCpu()) {
+                        throw new InvalidModuleException(
+                                "it takes more CPU time to compile than a module of its size may");
+                    }
                 }
                 long usedBytes = processes.memoryBytes();
                 if (usedBytes > memory.limitBytes()) {

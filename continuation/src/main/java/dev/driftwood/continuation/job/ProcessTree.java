@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -18,6 +19,12 @@ final class ProcessTree implements AutoCloseable {
 
     /** Without this kernel option, finding a process's children means reading the entry of every process. */
     private static final boolean LISTS_CHILDREN = Files.exists(Path.of("/proc/thread-self/children"));
+
+    /** After its name in {@code stat} come a process's user and system times, and those of the children that it waited for. */
+    private static final int FIELDS_BEFORE_TIMES = 11;
+
+    private static final int TIME_FIELDS = 4;
+    private static final Duration TICK = Duration.ofMillis(10);
 
     private final Process root;
 
@@ -44,6 +51,20 @@ final class ProcessTree implements AutoCloseable {
             }
         }
         return kibibytes << 10;
+    }
+
+    /** With that of the processes that have ended. Parents are read first, so that none is counted twice. */
+    Duration cpuTime() {
+        long ticks = 0;
+        for (long pid : pids()) {
+            String stat = readIfAlive(folderOf(pid).resolve("stat"));
+            ticks += Stream.of(stat.substring(stat.lastIndexOf(')') + 1).strip().split(" "))
+                    .skip(FIELDS_BEFORE_TIMES)
+                    .limit(TIME_FIELDS)
+                    .mapToLong(Long::parseLong)
+                    .sum();
+        }
+        return TICK.multipliedBy(ticks);
     }
 
     /** Kills what is left. The root goes first, so that it starts nothing in place of the others. */

@@ -77,7 +77,7 @@ final class ExceptionLowering {
         this.thrownPayload = firstNewGlobal + 1;
     }
 
-    /** Nothing may call {@code _start}. The code has not been validated, so the result must be. */
+    /** The module must be valid, and nothing may call {@code _start}. */
     static BinaryModule apply(BinaryModule module) {
         var declarations = ModuleDeclarations.of(module);
         var bodies = new ArrayList<>(module.bodies());

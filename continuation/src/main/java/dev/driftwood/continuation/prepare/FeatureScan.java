@@ -152,7 +152,7 @@ final class FeatureScan {
         int second = in.u32();
         refuseIf(second == 8 || second == 9, PASSIVE_DATA);
         refuseIf(second >= 12 && second <= 17, REFERENCES);
-        Opcodes.shapeOf(Opcodes.PREFIX << 8 | second).readImmediate(in);
+        Opcodes.prefixedShape(second).readImmediate(in);
     }
 
     private static void refuseIfForeign(int opcode) {

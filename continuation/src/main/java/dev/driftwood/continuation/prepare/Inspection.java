@@ -4,20 +4,16 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.binary.BinaryModule;
-import dev.driftwood.continuation.binary.Decoder;
-import dev.driftwood.continuation.binary.ModuleExcerpt;
-import dev.driftwood.continuation.binary.Opcodes;
+import dev.driftwood.continuation.binary.DeclarationValidator;
+import dev.driftwood.continuation.binary.DecodedFunction;
+import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Imports;
-import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import run.endive.wasm.Parser;
 import run.endive.wasm.WasmModule;
@@ -25,7 +21,6 @@ import run.endive.wasm.types.ActiveElement;
 import run.endive.wasm.types.Element;
 import run.endive.wasm.types.Export;
 import run.endive.wasm.types.ExternalType;
-import run.endive.wasm.types.FunctionBody;
 import run.endive.wasm.types.FunctionImport;
 import run.endive.wasm.types.FunctionType;
 import run.endive.wasm.types.Import;
@@ -44,12 +39,9 @@ final class Inspection {
     private static final int MAX_GLOBALS = 10_000;
     private static final int MAX_PARAMETERS = 100;
 
-    private static final Pattern SUPPORTED_OPCODE = Pattern.compile("(?!.*ATOMIC)([IF](32|64)_.*|LOCAL_.*|GLOBAL_.*"
-            + "|UNREACHABLE|NOP|BLOCK|LOOP|IF|ELSE|END|BR|BR_IF|BR_TABLE|RETURN|CALL|CALL_INDIRECT|DROP|SELECT|SELECT_T"
-            + "|MEMORY_(SIZE|GROW|COPY|FILL))");
-    private static final Set<OpCode> SUPPORTED = Arrays.stream(OpCode.values())
-            .filter(opcode -> SUPPORTED_OPCODE.matcher(opcode.name()).matches())
-            .collect(Collectors.toCollection(() -> EnumSet.noneOf(OpCode.class)));
+    /** The limit that browsers have agreed on. */
+    private static final int MAX_FUNCTION_BYTES = 7_654_321;
+
     private static final List<ValType> NUMBERS = List.of(ValType.I32, ValType.I64, ValType.F32, ValType.F64);
 
     private static final String EMSCRIPTEN_ADVICE = ". Either it was built to run inside JavaScript, as by Emscripten,"
@@ -79,15 +71,16 @@ final class Inspection {
         return declarations;
     }
 
-    /** The functions are parsed an excerpt at a time, and then dropped. */
-    static void checkCode(BinaryModule module) throws InvalidModuleException {
-        for (var excerpts = ModuleExcerpt.allOf(module).iterator(); excerpts.hasNext(); ) {
-            byte[] wasm = encode(excerpts.next());
-            WasmModule parsed = parse(() -> wasm);
-            List<ByteString> bodies = BinaryModule.of(ByteString.copyFrom(wasm)).bodies();
-            for (int body = 0; body < bodies.size(); body++) {
-                checkInstructions(parsed.codeSection().getFunctionBody(body), bodies.get(body));
-            }
+    /** Throws {@link IllegalArgumentException} unless it is valid. Each function is decoded, and then dropped. */
+    static void validate(BinaryModule module) throws InvalidModuleException {
+        DeclarationValidator.check(module);
+        var declarations = ModuleDeclarations.of(module);
+        int function = declarations.importCount();
+        for (ByteString body : module.bodies()) {
+            require(
+                    body.size() <= MAX_FUNCTION_BYTES,
+                    "one of its functions has over " + MAX_FUNCTION_BYTES + " bytes");
+            DecodedFunction.of(declarations, function++, body);
         }
     }
 
@@ -202,37 +195,6 @@ final class Inspection {
             require(type.returns().size() <= MAX_PARAMETERS, "a function has over " + MAX_PARAMETERS + " results");
             requireNumbers(type.params());
             requireNumbers(type.returns());
-        }
-    }
-
-    private static byte[] encode(ModuleExcerpt excerpt) throws InvalidModuleException {
-        try {
-            return excerpt.encode();
-        } catch (RuntimeException e) {
-            throw notValid(e);
-        }
-    }
-
-    /**
-     * The validator has a decoder of its own, and the translator to C trusts its verdict. So both decoders must agree on where
-     * each instruction ends, or a module could show the validator one program and the translator another.
-     */
-    private static void checkInstructions(FunctionBody validated, ByteString code) throws InvalidModuleException {
-        requireNumbers(validated.localTypes());
-        var in = new Decoder(code);
-        Opcodes.skipLocals(in);
-        List<Instruction> instructions = List.copyOf(validated.instructions());
-        int origin = instructions.getFirst().address() - in.position();
-        for (int next = 1; next <= instructions.size(); next++) {
-            OpCode opcode = instructions.get(next - 1).opcode();
-            if (!SUPPORTED.contains(opcode)) {
-                throw new InvalidModuleException("it uses the instruction " + opcode);
-            }
-            Opcodes.skipRest(in.u8(), in);
-            int end = next < instructions.size() ? instructions.get(next).address() - origin : code.size();
-            if (in.position() != end) {
-                throw new InvalidModuleException("it uses an unsupported form of the instruction " + opcode);
-            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.continuation.prepare;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.binary.BinaryModule;
 import dev.driftwood.continuation.binary.Decoder;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.mapped.MappedBytes;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import run.endive.wasm.types.SectionId;
 
 /**
@@ -42,7 +44,8 @@ public final class ModuleParts {
     private final ProgramImage.Builder image = ProgramImage.newBuilder();
     private final MappedBytes code;
     private long initialMemoryBytes = -1;
-    private boolean hasData;
+    private int lastRank = -1;
+    private OptionalInt declaredSegments = OptionalInt.empty();
 
     private ModuleParts(MappedBytes wasm) throws InvalidModuleException, IOException {
         var kept = new ArrayList<>(List.of(wasm.slice(0, HEADER_BYTES)));
@@ -50,6 +53,7 @@ public final class ModuleParts {
             var head = new Decoder(wasm.slice(start, Math.min(MAX_SECTION_HEAD_BYTES, wasm.size() - start))
                     .toByteString());
             int id = head.u8();
+            requireInOrder(id);
             int length = head.u32();
             end = start + head.position() + length;
             if (id == SectionId.CODE
@@ -58,6 +62,9 @@ public final class ModuleParts {
                 kept.add(wasm.slice(start, end - start));
             }
         }
+        Decoder.require(
+                declaredSegments.orElse(image.getSegmentsCount()) == image.getSegmentsCount(),
+                "it has not as many data segments as it declares");
         code = MappedBytes.writtenBy(out -> {
             for (MappedBytes section : kept) {
                 section.writeTo(out);
@@ -104,11 +111,22 @@ public final class ModuleParts {
         return preparedCode.toByteString().concat(rest).toByteArray();
     }
 
+    private void requireInOrder(int id) {
+        if (id != SectionId.CUSTOM) {
+            int rank = BinaryModule.SECTION_ORDER.indexOf(id);
+            Decoder.require(rank > lastRank, "a section is unknown, repeated or out of order");
+            lastRank = rank;
+        }
+    }
+
     /** Returns false for a section that belongs to the code. */
     private boolean moveToImage(int id, Decoder section) throws InvalidModuleException {
         switch (id) {
             case SectionId.DATA -> readData(section);
-            case SectionId.DATA_COUNT -> {}
+            case SectionId.DATA_COUNT -> {
+                declaredSegments = OptionalInt.of(section.u32());
+                Decoder.require(!section.hasMore(), "its count of data segments is malformed");
+            }
             case SectionId.CUSTOM -> {
                 return readResource(section);
             }
@@ -127,7 +145,7 @@ public final class ModuleParts {
     }
 
     private boolean readResource(Decoder section) throws InvalidModuleException {
-        ByteString fullName = section.sized();
+        ByteString fullName = section.name();
         if (!fullName.startsWith(RESOURCE_PREFIX)) {
             return false;
         }
@@ -142,8 +160,6 @@ public final class ModuleParts {
     }
 
     private void readData(Decoder section) throws InvalidModuleException {
-        require(!hasData, "it is not valid WebAssembly: it has two data sections");
-        hasData = true;
         int count = section.u32();
         require(count <= MAX_DATA_SEGMENTS, "it has more than " + MAX_DATA_SEGMENTS + " data segments");
         var pagesWithData = new BitSet();
@@ -170,7 +186,7 @@ public final class ModuleParts {
         require(kind != PASSIVE_SEGMENT, "it has passive data segments; build it without threads");
         require(kind == ACTIVE_SEGMENT || (kind == 2 && section.u32() == 0), "it has data for a second memory");
         require(section.u8() == I32_CONST, "a segment's position is not a constant");
-        long address = Integer.toUnsignedLong((int) section.s64());
+        long address = Integer.toUnsignedLong(section.s32());
         require(section.u8() == END, "a segment's position is not a constant");
         return address;
     }

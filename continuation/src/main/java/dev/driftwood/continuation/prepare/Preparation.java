@@ -36,7 +36,7 @@ import run.endive.wasm.types.SectionId;
  * a time and within its {@link JobMemory}, where running out of memory or time is only a reason to refuse the module.
  */
 public final class Preparation {
-    public static final int FORMAT = 5;
+    public static final int FORMAT = 6;
 
     /** Without debug sections. clang and its linker are 71 MiB. */
     public static final int MAX_MODULE_BYTES = 80 << 20;
@@ -145,22 +145,22 @@ public final class Preparation {
 
     private static BinaryModule rewrite(BinaryModule original, ProgressFile progress) throws InvalidModuleException {
         BinaryModule module = original.without(SectionId.CUSTOM);
+        boolean usesExceptions;
         try {
-            boolean usesExceptions = FeatureScan.requireSupported(module).usesExceptions();
+            usesExceptions = FeatureScan.requireSupported(module).usesExceptions();
             Inspection.checkDeclarations(module);
-            if (usesExceptions) {
-                // The validator does not know exceptions in the form that compilers emit.
-                module = ExceptionLowering.apply(EntryPoint.isolate(module, true));
-            }
+            Inspection.validate(module);
         } catch (RuntimeException e) {
             throw Inspection.notValid(e);
         }
-        Inspection.checkCode(module);
         progress.advanceTo(PERCENT_FOR_REWRITING / 2);
-        return UnwindTransform.apply(EntryPoint.isolate(module, false));
+        if (usesExceptions) {
+            module = ExceptionLowering.apply(EntryPoint.isolate(module, true));
+        }
+        return UnwindTransform.apply(Normalisation.apply(EntryPoint.isolate(module, false)));
     }
 
-    /** Compiling validates the module anew, so the sandbox does not depend on its rewriting. */
+    /** Each engine validates the module anew, so the sandbox does not depend on its rewriting. */
     private static void compile(Path folder, ProgressFile progress) throws InvalidModuleException, IOException {
         progress.advanceTo(PERCENT_FOR_REWRITING);
         MappedBytes wasm = MappedBytes.of(folder.resolve(PAUSABLE));

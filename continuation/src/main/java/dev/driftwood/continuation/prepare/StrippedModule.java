@@ -24,8 +24,8 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
     private static final byte[] COMPONENT_HEADER = {0, 'a', 's', 'm', 0x0D, 0, 1, 0};
     private static final ByteString DEBUG_PREFIX = ByteString.copyFromUtf8(".debug_");
 
-    /** Enough of a custom section to hold the length of its name, and that prefix. */
-    private static final int PEEKED_BYTES = 16;
+    /** Enough of a custom section to hold the name of any debug section. */
+    private static final int PEEKED_BYTES = 128;
 
     private static final int MAX_LENGTH_BYTES = 5;
     private static final int MAX_SECTIONS = 1000;
@@ -84,7 +84,12 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
 
     private static boolean isDebugSection(ByteString start) {
         var in = new Decoder(start);
-        return in.u32() >= DEBUG_PREFIX.size() && in.rest().startsWith(DEBUG_PREFIX);
+        int length = in.u32();
+        if (length > start.size() - in.position()) {
+            return false;
+        }
+        ByteString name = in.bytes(length);
+        return name.startsWith(DEBUG_PREFIX) && name.isValidUtf8();
     }
 
     private static int readLength(InputStream in) throws IOException {

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import run.endive.wasm.types.OpCode;
 
 /**
- * Translates one valid function to C, in the terms of {@code binding.h}. Blocks become labels, and nothing nests.
+ * Translates one function, whose decoder has checked every operand, to C, in the terms of {@code binding.h}. Blocks become labels, and nothing nests.
  *
  * <p>Code can run for ever only by jumping backwards or by calling, so there is a poll at the start of every loop, and on
  * entering every function that calls. It can also run for hours without either, so there is one after each copy or fill,

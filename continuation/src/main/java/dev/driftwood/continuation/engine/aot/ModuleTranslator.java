@@ -76,8 +76,7 @@ final class ModuleTranslator {
                     write(slice, "", part);
                     partBytes = 0;
                 }
-                part.append(new FunctionTranslator(module, prototypes, DecodedFunction.of(module, index, body))
-                        .translate(index));
+                part.append(new FunctionTranslator(module, prototypes, decode(index, body)).translate(index));
                 partBytes += body.size();
             }
             bytesBefore += body.size();
@@ -93,6 +92,14 @@ final class ModuleTranslator {
             Files.write(folder.resolve(SHAPE), shape().toByteArray());
         }
         Files.write(folder.resolve(Toolchain.SOURCES), sources);
+    }
+
+    private DecodedFunction decode(int function, ByteString body) throws InvalidModuleException {
+        try {
+            return DecodedFunction.of(module, function, body);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidModuleException("it is not valid WebAssembly: " + e.getMessage(), e);
+        }
     }
 
     /** Empties the definitions. */

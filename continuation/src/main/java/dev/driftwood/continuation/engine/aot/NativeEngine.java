@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 
@@ -22,6 +23,11 @@ public final class NativeEngine implements Engine {
 
     /** Of code that is translated at once. Its C takes ten times as much on the disk, and is deleted before the next. */
     private static final int SLICE_BYTES = 8 << 20;
+
+    /** What the optimiser may use for a slice. That is several times what real code needs. */
+    private static final Duration BASE_CPU = Duration.ofSeconds(20);
+
+    private static final int BYTES_PER_CPU_SECOND = 3 << 10;
 
     private static final String SEARCH_PATH = System.getenv().getOrDefault("PATH", "/usr/bin");
 
@@ -46,7 +52,7 @@ public final class NativeEngine implements Engine {
 
     @Override
     public String name() {
-        return "native-7-" + Toolchain.PROCESSOR;
+        return "native-8-" + Toolchain.PROCESSOR;
     }
 
     /** Throws {@link UncheckedIOException} if this machine is at fault, and not the module. */
@@ -85,6 +91,7 @@ public final class NativeEngine implements Engine {
     private void compileInSlices(Job job, Toolchain toolchain, int moduleBytes, IntConsumer progress)
             throws InvalidModuleException, IOException {
         int slices = Math.ceilDiv(moduleBytes, SLICE_BYTES);
+        Duration cpu = BASE_CPU.plusSeconds(moduleBytes / slices / BYTES_PER_CPU_SECOND);
         for (int slice = 0; slice < slices; slice++) {
             ChildJvm.run(
                     job,
@@ -94,7 +101,7 @@ public final class NativeEngine implements Engine {
                     Integer.toString(slice),
                     Integer.toString(slices));
             int before = slice;
-            toolchain.compile(compilers, done -> progress.accept((int) (100 * (before + done) / slices)));
+            toolchain.compile(compilers, cpu, done -> progress.accept((int) (100 * (before + done) / slices)));
         }
     }
 }

@@ -54,6 +54,8 @@ final class Toolchain {
             "-fPIC",
             "-fvisibility=hidden",
             "-fno-strict-aliasing",
+            "-fno-strict-float-cast-overflow",
+            "-fwrapv",
             "-fno-math-errno",
             // A fused multiply-add rounds once, and every engine must give the same bits.
             "-ffp-contract=off",
@@ -81,7 +83,7 @@ final class Toolchain {
             Files.writeString(job.file("trial.c"), "#include <setjmp.h>\njmp_buf trial;\n");
             Files.write(job.file(SOURCES), List.of("trial.c"));
             var toolchain = new Toolchain(job, searchPath);
-            toolchain.compile(1, _ -> {});
+            toolchain.compile(1, Job.TIME_LIMIT, _ -> {});
             toolchain.link();
             return Optional.empty();
         } catch (IOException | InvalidModuleException e) {
@@ -91,26 +93,49 @@ final class Toolchain {
         }
     }
 
-    /** Compiles the files in {@link #SOURCES}, and deletes them. The progress is the fraction that are done. */
-    void compile(int compilers, DoubleConsumer progress) throws IOException, InvalidModuleException {
+    /**
+     * Compiles the files in {@link #SOURCES}, and deletes them. The progress is the fraction that are done.
+     *
+     * @param cpu for optimising them all. What is left then gets as much again, without optimisation
+     */
+    void compile(int compilers, Duration cpu, DoubleConsumer progress) throws IOException, InvalidModuleException {
         List<String> sources = Files.readAllLines(job.file(SOURCES));
-        List<String> made =
-                sources.stream().map(name -> name.replace(".c", ".o")).toList();
-        var compile = new ArrayList<>(List.of("xargs", "--arg-file=" + SOURCES, "-n1", "-P" + compilers));
-        compile.addAll(List.of("sh", "-c", OPTIMISE_OR_NOT, "compile", clang, "-c"));
-        compile.addAll(OPTIONS);
-        if (PROCESSOR.startsWith("x86-64")) {
-            compile.add("-march=" + PROCESSOR);
+        Runnable report = () -> progress.accept(1 - (double) uncompiled(sources).size() / sources.size());
+        try {
+            run(compilation(compilers, List.of()), cpu, report);
+        } catch (InvalidModuleException e) {
+            if (!job.isOutOfCpu()) {
+                throw e;
+            }
+            Files.write(job.file(SOURCES), uncompiled(sources));
+            run(compilation(compilers, List.of("-O0")), cpu, report);
         }
-        run(compile, () -> {
-            long done =
-                    made.stream().filter(name -> Files.exists(job.file(name))).count();
-            progress.accept((double) done / made.size());
-        });
-        objects.addAll(made);
         for (String source : sources) {
+            objects.add(objectOf(source));
             Files.delete(job.file(source));
         }
+    }
+
+    private List<String> compilation(int compilers, List<String> moreOptions) {
+        var command = new ArrayList<>(List.of("xargs", "--arg-file=" + SOURCES, "-r", "-n1", "-P" + compilers));
+        command.addAll(List.of("sh", "-c", OPTIMISE_OR_NOT, "compile", clang, "-c"));
+        command.addAll(OPTIONS);
+        command.addAll(moreOptions);
+        if (PROCESSOR.startsWith("x86-64")) {
+            command.add("-march=" + PROCESSOR);
+        }
+        return command;
+    }
+
+    /** clang gives an object its name only once it is whole. */
+    private List<String> uncompiled(List<String> sources) {
+        return sources.stream()
+                .filter(source -> !Files.exists(job.file(objectOf(source))))
+                .toList();
+    }
+
+    private static String objectOf(String source) {
+        return source.replace(".c", ".o");
     }
 
     /** Returns the library that is made of all that has been compiled. */
@@ -118,7 +143,7 @@ final class Toolchain {
         var link = new ArrayList<>(List.of(clang, "-shared", "-fuse-ld=lld", "-s", "-lm", "-o", "guest.so"));
         link.add("-Wl,--no-undefined,-z,noexecstack,--threads=1");
         link.addAll(objects);
-        run(link, () -> {});
+        run(link, Job.TIME_LIMIT, () -> {});
         return job.file("guest.so");
     }
 
@@ -130,7 +155,8 @@ final class Toolchain {
                 .findFirst();
     }
 
-    private void run(List<String> tool, Runnable meanwhile) throws IOException, InvalidModuleException {
+    private void run(List<String> tool, Duration cpu, Runnable meanwhile) throws IOException, InvalidModuleException {
+        job.allowCpu(cpu);
         var command = new ArrayList<>(
                 List.of("nice", "-n" + Job.NICENESS, "prlimit", "--core=0", "--as=" + ADDRESS_SPACE_BYTES));
         command.add("--fsize=" + MAX_FILE_BYTES);

@@ -39,6 +39,9 @@ final class Arithmetic {
             case "F64_REINTERPRET_I64" -> code.invokestatic("java/lang/Double", "longBitsToDouble", "(J)D", false);
             case "F32_ABS" -> code.invokestatic("java/lang/Math", "abs", "(F)F", false);
             case "F64_ABS" -> code.invokestatic("java/lang/Math", "abs", "(D)D", false);
+            // Endive's own takes the number 4,290,772,992 for a negative one.
+            case "F32_COPYSIGN" -> code.invokestatic("java/lang/Math", "copySign", "(FF)F", false);
+            case "F64_COPYSIGN" -> code.invokestatic("java/lang/Math", "copySign", "(DD)D", false);
             default -> {
                 return false;
             }

@@ -1,9 +1,12 @@
 package dev.driftwood.continuation.engine.jvm;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.binary.Encoder;
 import dev.driftwood.continuation.binary.ModuleExcerpt;
+import dev.driftwood.continuation.binary.Opcodes;
 import dev.driftwood.continuation.engine.jvm.split.SplitModule;
 import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import java.util.BitSet;
@@ -108,7 +111,7 @@ final class ClassCompiler {
     }
 
     private List<Integer> compileGroups(ModuleExcerpt excerpt, SplitModule split) throws InvalidModuleException {
-        byte[] wasm = excerpt.encode();
+        byte[] wasm = withNopBeforeEachEnd(excerpt.encode());
         IntPredicate isKept = group -> excerpt.contains(excerpt.originalOf(group * FunctionGroups.SIZE));
         // Each class is tightened as Endive emits it, so that Endive itself notices a method that turns out too large.
         CompilerResult compiled = runEndive(
@@ -121,6 +124,16 @@ final class ClassCompiler {
                         .forEach(group ->
                                 keep(FunctionGroups.classOf(group), groups.link(bytes, group, excerpt::originalOf))));
         return compiled.interpretedFunctions().stream().map(excerpt::originalOf).toList();
+    }
+
+    /** If a function ends as a block does, Endive takes a branch to the function's label for one to that block. */
+    private static byte[] withNopBeforeEachEnd(byte[] wasm) {
+        var module = BinaryModule.of(UnsafeByteOperations.unsafeWrap(wasm));
+        ByteString ending = new Encoder().bytes(Opcodes.NOP, Opcodes.END).build();
+        return module.withBodies(module.bodies().stream()
+                        .map(body -> body.substring(0, body.size() - 1).concat(ending))
+                        .toList())
+                .bytes();
     }
 
     private void keep(String className, byte[] classFile) {

@@ -17,11 +17,29 @@ public final class GuestState extends EndiveMemory {
     /** As much as the native engine allows for all its frames. */
     private static final long MAX_FRAME_BYTES = 24 << 20;
 
+    /** What guest code may use of a guest thread's stack, which has 8 MiB more. The JIT's first frames are large. */
+    private static final long STACK_BYTES = 40 << 20;
+
+    /** More than any one call can take of the thread's stack, interpreted or compiled, since a method has 64 KiB at most. */
+    private static final long MOST_BYTES_PER_CALL = 512 << 10;
+
+    /** So many calls may pass the stack's limit before that is noticed, which leaves half of the rest for the host. */
+    private static final int UNMEASURED_CALLS = 8;
+
     private static final long[] NO_FRAME = {};
 
     public final long[] globals;
     public volatile boolean stopped;
     int depth;
+
+    /**
+     * Only the JIT knows the sizes of frames, and guest code must never come near the end of the stack, where an overflow
+     * could land in the node's own code. So the stack is measured, whenever more calls have nested than were sure to fit.
+     */
+    private long stackFloor;
+
+    private int callsThatFitted;
+    private int callsThatFit;
 
     /** The locals of the innermost running function that was split, and the size of all such frames. */
     public long[] frame = NO_FRAME;
@@ -49,8 +67,40 @@ public final class GuestState extends EndiveMemory {
         }
     }
 
+    /** Guest code is about to start on this thread. */
+    void beginStack() {
+        stackFloor = StackPointer.now() - STACK_BYTES;
+        allowCallsIn(STACK_BYTES);
+    }
+
+    /** For a piece of a split function, which takes stack but is no call to the other engine. */
+    public void enterPiece() {
+        if (--callsThatFit < 0) {
+            measureStack();
+        }
+    }
+
+    public void leavePiece() {
+        poll();
+        callsThatFit = Math.min(callsThatFit + 1, callsThatFitted);
+    }
+
+    private void measureStack() {
+        long left = StackPointer.now() - stackFloor;
+        if (left < 0) {
+            throw new Trap(Cause.CALL_DEPTH);
+        }
+        allowCallsIn(left);
+    }
+
+    private void allowCallsIn(long bytes) {
+        callsThatFitted = (int) (bytes / MOST_BYTES_PER_CALL) + UNMEASURED_CALLS;
+        callsThatFit = callsThatFitted;
+    }
+
     public void enter() {
         poll();
+        enterPiece();
         if (++depth > Guest.MAX_CALL_DEPTH) {
             throw new Trap(Cause.CALL_DEPTH);
         }
@@ -74,7 +124,7 @@ public final class GuestState extends EndiveMemory {
     }
 
     public void leave() {
-        poll();
+        leavePiece();
         depth--;
     }
 }

@@ -71,7 +71,7 @@ public final class JvmEngine implements Engine {
 
     @Override
     public String name() {
-        return "jvm-8";
+        return "jvm-9";
     }
 
     @Override

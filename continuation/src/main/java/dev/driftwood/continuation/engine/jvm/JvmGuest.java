@@ -46,6 +46,7 @@ final class JvmGuest implements Guest {
         int depth = state.depth;
         long[] frame = state.frame;
         long frameBytes = state.frameBytes;
+        state.beginStack();
         try {
             machine.call(entryPoint, new long[0]);
         } catch (WasmEngineException e) {

@@ -113,9 +113,8 @@ final class Tightening {
         code.load(state, OBJECT_TYPE);
         code.checkcast(Type.getObjectType(STATE));
         code.store(state, OBJECT_TYPE);
-        // A piece is not counted, since to the other engine it is no call at all.
-        if (makesCalls && !isPiece) {
-            callOnState("enter");
+        if (makesCalls) {
+            callOnState(isPiece ? "enterPiece" : "enter");
         }
         if (frameSlots != null) {
             code.load(state, OBJECT_TYPE);
@@ -177,8 +176,8 @@ final class Tightening {
             code.load(callersFrame, OBJECT_TYPE);
             code.invokevirtual(STATE, "popFrame", "([J)V", false);
         }
-        if (makesCalls && !isPiece) {
-            callOnState("leave");
+        if (makesCalls) {
+            callOnState(isPiece ? "leavePiece" : "leave");
         } else if (isPiece || original.size() > SHORT_INSTRUCTIONS) {
             callOnState("poll");
         }

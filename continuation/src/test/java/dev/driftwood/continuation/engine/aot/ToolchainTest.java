@@ -1,11 +1,16 @@
 package dev.driftwood.continuation.engine.aot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.job.Job;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +33,45 @@ class ToolchainTest {
         Files.setPosixFilePermissions(slow, PosixFilePermissions.fromString("rwx------"));
 
         assertThat(Toolchain.shortcoming(tools.toString())).isEmpty();
+    }
+
+    @Test
+    void filesThatTheOptimiserHasNoTimeLeftForAreCompiledWithoutIt() throws Exception {
+        try (var job = new Job()) {
+            Toolchain toolchain = withEndlessCompiler(job, "*-O0* | -shared*");
+
+            toolchain.compile(2, Duration.ofSeconds(3), _ -> {});
+
+            assertThat(toolchain.link()).exists();
+            assertThat(job.cpuTime()).isLessThan(Duration.ofSeconds(60));
+        }
+    }
+
+    @Test
+    void aModuleThatKeepsEveryCompilerBusyIsRefusedWhenItsCpuTimeIsSpent() throws Exception {
+        try (var job = new Job()) {
+            Toolchain toolchain = withEndlessCompiler(job, "-shared*");
+
+            assertThatExceptionOfType(InvalidModuleException.class)
+                    .isThrownBy(() -> toolchain.compile(2, Duration.ofSeconds(1), _ -> {}))
+                    .withMessageContaining("more CPU time to compile");
+            assertThat(job.cpuTime()).isLessThan(Duration.ofSeconds(60));
+        }
+    }
+
+    /** With three files to compile. It ends only for arguments that match the pattern. */
+    private Toolchain withEndlessCompiler(Job job, String pattern) throws IOException {
+        Path endless = Files.writeString(tools.resolve("clang"), """
+                #!/bin/sh
+                case "$*" in %s) exec clang-19 "$@" ;; *) while :; do :; done ;; esac
+                """.formatted(pattern));
+        Files.setPosixFilePermissions(endless, PosixFilePermissions.fromString("rwx------"));
+        List<String> sources = List.of("a.c", "b.c", "d.c");
+        for (String source : sources) {
+            Files.writeString(job.file(source), "static int unused;");
+        }
+        Files.write(job.file(Toolchain.SOURCES), sources);
+        return new Toolchain(job, tools.toString());
     }
 
     @Test

@@ -38,6 +38,7 @@ import java.util.function.ToIntFunction;
 import run.endive.wasm.WasmModule;
 import run.endive.wasm.types.FunctionImport;
 import run.endive.wasm.types.FunctionType;
+import run.endive.wasm.types.OpCode;
 
 /**
  * Reads one valid function, and rewrites it so that any run of its instructions can be outlined: its locals move to the
@@ -172,8 +173,10 @@ final class FunctionSplitter {
             }
             default -> {
                 Opcodes.Shape shape = readRest(opcode, in);
-                int cost = shape.accessesMemory() ? MEMORY_ACCESS_COST : INSTRUCTION_COST;
-                yield unchanged(start, shape.operands(), shape.results(), cost);
+                int cost = shape.accessesMemory() || shape.opcode() == OpCode.MEMORY_COPY
+                        ? MEMORY_ACCESS_COST
+                        : INSTRUCTION_COST;
+                yield unchanged(start, shape.parameters().size(), shape.results(), cost);
             }
         };
     }
