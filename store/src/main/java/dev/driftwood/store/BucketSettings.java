@@ -14,27 +14,28 @@ import java.util.Optional;
 public record BucketSettings(Catalog catalog) {
     /** The value as it was at most a lease ago. For settings that grant access. */
     public Optional<ByteString> get(String bucket, String name, Deadline deadline) {
-        return valueIn(catalog.get(Buckets.BUCKETS, bucket, deadline), name);
+        return valueIn(catalog.get(BucketEntries.BUCKETS, bucket, deadline), name);
     }
 
     /** Like {@link #get}, but a node that cannot read the catalog answers with what it has seen. */
     public Optional<ByteString> getOrLastKnown(String bucket, String name, Deadline deadline) {
-        return valueIn(catalog.getOrLastKnown(Buckets.BUCKETS, bucket, deadline), name);
+        return valueIn(catalog.getOrLastKnown(BucketEntries.BUCKETS, bucket, deadline), name);
     }
 
     /** It may be of any age, and never blocks. */
     public Optional<ByteString> lastKnown(String bucket, String name) {
-        return valueIn(catalog.lastKnown().get(Buckets.BUCKETS, bucket), name);
+        return valueIn(catalog.lastKnown().get(BucketEntries.BUCKETS, bucket), name);
     }
 
     /** Sets or removes a value, and returns once no node would use the old one. Returns false if there is no such bucket. */
     public boolean set(String bucket, String name, Optional<ByteString> value, Deadline deadline) {
         boolean exists = catalog.change(deadline, transaction -> {
-            Optional<Section.Entry<BucketRecord>> entry = transaction.get(Buckets.BUCKETS, bucket);
+            Optional<Section.Entry<BucketRecord>> entry =
+                    transaction.get(BucketEntries.BUCKETS, bucket).filter(BucketEntries::isLive);
             entry.ifPresent(found -> {
                 BucketRecord.Builder record = found.value().toBuilder().removeSettings(name);
                 value.ifPresent(bytes -> record.putSettings(name, bytes));
-                transaction.put(Buckets.BUCKETS, bucket, record.build());
+                transaction.put(BucketEntries.BUCKETS, bucket, record.build());
             });
             return entry.isPresent();
         });

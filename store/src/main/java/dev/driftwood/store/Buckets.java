@@ -1,105 +1,193 @@
 package dev.driftwood.store;
 
+import static dev.driftwood.store.BucketEntries.BUCKETS;
+import static dev.driftwood.store.BucketEntries.isLive;
+import static dev.driftwood.store.BucketEntries.isUnchanged;
+import static dev.driftwood.store.BucketEntries.liveIn;
+import static dev.driftwood.store.BucketEntries.put;
+import static dev.driftwood.store.wire.BucketState.CLOSING;
+import static dev.driftwood.store.wire.BucketState.DELETED;
+import static dev.driftwood.store.wire.BucketState.OPEN;
+
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.Section;
-import dev.driftwood.store.object.Bucket;
+import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.BucketRecord;
-import java.time.Instant;
-import java.util.List;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A bucket is an entry in the {@link Catalog}. A node that cannot read the catalog goes on believing in the buckets that
- * it has seen: an object in a bucket that was just deleted is a smaller harm than a healthy shard that refuses to write.
+ * A bucket is an entry in the {@link Catalog}. Thread-safe.
+ *
+ * <pre>
+ * absent --> OPEN --> CLOSING --> DELETED --> absent
+ *             ^----------'
+ * </pre>
+ *
+ * <p><b>Why a deleted bucket has no objects.</b> Every write names the revision of the catalog's segment in which its
+ * writer found the bucket open. A deletion marks the bucket as closing, and has every shard refuse writes that name an
+ * earlier revision. Those that name a later one have seen the mark or its removal. So while the entry is unchanged no write
+ * can apply, however old it is and whoever sends it. The deletion then lists the bucket, and deletes it only if it is empty
+ * and the entry is still unchanged. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
+ * of them. Writers to the segment's other buckets read the catalog again, and go on.
+ *
+ * <p><b>Why a crash leaves it whole or gone.</b> One change of the entry decides. Until then the bucket exists with all of its
+ * settings, and anybody may remove the mark, which a writer does after a short wait.
+ *
+ * <p><b>Why an old policy never covers a new bucket.</b> A name is free only once its deletion has outlasted every lease.
  */
 final class Buckets {
-    static final Section<BucketRecord> BUCKETS = new Section<>("buckets", BucketRecord.parser());
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     private final ObjectCalls store;
+    private final Shards shards;
     private final Catalog catalog;
+    private final BucketEntries entries;
+    private final SecureRandom random = new SecureRandom();
 
-    Buckets(ObjectCalls store, Catalog catalog) {
+    Buckets(ObjectCalls store, Shards shards, Catalog catalog) {
         this.store = store;
+        this.shards = shards;
         this.catalog = catalog;
-    }
-
-    boolean exists(String bucket, Deadline deadline) {
-        return bucket.equals(ObjectName.SYSTEM_BUCKET)
-                || catalog.getOrLastKnown(BUCKETS, ObjectName.checkBucket(bucket), deadline)
-                        .isPresent();
+        this.entries = new BucketEntries(catalog);
     }
 
     boolean create(String bucket, Deadline deadline) {
         // Some clients create their bucket before every upload, which must not depend on the map's group.
-        if (catalog.latest(deadline)
-                .get(BUCKETS, ObjectName.checkBucket(bucket))
+        if (liveIn(catalog.latest(deadline), ObjectName.checkBucket(bucket))
+                .filter(entry -> !entry.value().getIsUnpublished())
                 .isPresent()) {
             return false;
         }
-        return add(
-                bucket,
-                BucketRecord.newBuilder()
-                        .setCreatedMillis(System.currentTimeMillis())
-                        .build(),
-                deadline);
+        long id = random.nextLong();
+        Entry<BucketRecord> found = catalog.change(deadline, transaction -> addIfAbsent(bucket, id, transaction));
+        while (!isLive(found)) {
+            catalog.awaitOldLeases();
+            Entry<BucketRecord> deleted = found;
+            catalog.change(
+                    deadline, transaction -> isUnchanged(deleted, transaction) && transaction.remove(BUCKETS, bucket));
+            found = catalog.change(deadline, transaction -> addIfAbsent(bucket, id, transaction));
+        }
+        if (found.value().getIsUnpublished()) {
+            notePublished(found);
+        }
+        return found.value().getId() == id;
     }
 
-    private boolean add(String bucket, BucketRecord record, Deadline deadline) {
-        return catalog.change(deadline, transaction -> {
-            boolean isNew = transaction.get(BUCKETS, bucket).isEmpty();
-            if (isNew) {
-                transaction.put(BUCKETS, bucket, record);
-            }
-            return isNew;
-        });
+    private static Entry<BucketRecord> addIfAbsent(String bucket, long id, Transaction transaction) {
+        return transaction
+                .get(BUCKETS, bucket)
+                .orElseGet(() -> put(
+                        bucket,
+                        BucketRecord.newBuilder()
+                                .setId(id)
+                                .setState(OPEN)
+                                .setIsUnpublished(true)
+                                .setCreatedMillis(transaction.now().toEpochMilli()),
+                        transaction));
     }
 
-    /** Once no node believes in the bucket, it looks again, and puts the bucket back if a write got in. */
+    private void notePublished(Entry<BucketRecord> entry) {
+        entries.tidy(
+                entry,
+                transaction -> put(entry.name(), entry.value().toBuilder().clearIsUnpublished(), transaction));
+    }
+
     BucketRemoval delete(String bucket, Deadline deadline) {
-        if (!isEmpty(ObjectName.checkBucket(bucket), deadline)) {
-            return BucketRemoval.NOT_EMPTY;
-        }
-        Optional<Section.Entry<BucketRecord>> before = catalog.get(BUCKETS, bucket, deadline);
-        if (!catalog.remove(BUCKETS, bucket, deadline)) {
-            return BucketRemoval.NO_SUCH_BUCKET;
-        }
-        try {
-            if (isEmpty(bucket, deadline)) {
-                return BucketRemoval.REMOVED;
+        do {
+            Optional<Entry<BucketRecord>> seen = catalog.latest(deadline).get(BUCKETS, ObjectName.checkBucket(bucket));
+            if (seen.isEmpty()) {
+                return BucketRemoval.NO_SUCH_BUCKET;
             }
-            add(bucket, before.map(Section.Entry::value).orElse(BucketRecord.getDefaultInstance()), deadline);
-            return BucketRemoval.NOT_EMPTY;
-        } catch (StoreException.Unavailable failure) {
-            throw new StoreException.OutcomeUnknown(
-                    "the bucket is gone, but objects may remain under its name", failure);
+            // The usual refusal should hold up no writer.
+            if (isLive(seen.get()) && !isEmpty(bucket, deadline)) {
+                return BucketRemoval.NOT_EMPTY;
+            }
+            Optional<Entry<BucketRecord>> closing = close(bucket, deadline);
+            if (closing.filter(BucketEntries::isLive).isEmpty()) {
+                // This may be the repeat of a call that deleted it a moment ago, and was cut off.
+                closing.ifPresent(this::freeName);
+                return BucketRemoval.NO_SUCH_BUCKET;
+            }
+            Optional<BucketRemoval> removal = decide(closing.get(), deadline);
+            if (removal.isPresent()) {
+                return removal.get();
+            }
+        } while (deadline.pause(RETRY_PAUSE));
+        throw new StoreException.Unavailable("the bucket was in use whenever it was about to be deleted", null);
+    }
+
+    private Optional<Entry<BucketRecord>> close(String bucket, Deadline deadline) {
+        try {
+            return catalog.change(
+                    deadline,
+                    transaction -> transaction
+                            .get(BUCKETS, bucket)
+                            .map(entry -> entry.value().getState() == OPEN
+                                    ? put(bucket, entry.value().toBuilder().setState(CLOSING), transaction)
+                                    : entry));
+        } catch (StoreException.OutcomeUnknown failure) {
+            catalog.lastKnown()
+                    .get(BUCKETS, bucket)
+                    .filter(BucketEntries::isLive)
+                    .ifPresent(entries::reopen);
+            throw new StoreException.Unavailable(String.valueOf(failure.getMessage()), failure);
         }
     }
 
-    /**
-     * Call it between saving an object and saying so. A write is admitted while its bucket exists, but may commit any time
-     * later. If the bucket still exists now, a deletion has yet to take its second look, and will see the object. If not, that
-     * look may have come too soon, so the writer puts the bucket back.
-     */
-    void keepFor(ObjectName saved, Deadline deadline) {
+    /** Returns nothing if somebody else changed the entry first. */
+    private Optional<BucketRemoval> decide(Entry<BucketRecord> closing, Deadline deadline) {
         try {
-            if (!exists(saved.bucket(), deadline) && store.open(saved, deadline).isPresent()) {
-                create(saved.bucket(), deadline);
+            shards.fence(BUCKETS.revisionOf(closing), deadline);
+            if (!isEmpty(closing.name(), deadline)) {
+                entries.reopen(closing);
+                return Optional.of(BucketRemoval.NOT_EMPTY);
             }
+            return markDeleted(closing, deadline) ? Optional.of(BucketRemoval.REMOVED) : Optional.empty();
         } catch (StoreException failure) {
-            throw new StoreException.OutcomeUnknown("the object is saved, but its bucket has been deleted", failure);
+            entries.reopen(closing);
+            throw failure;
         }
     }
 
-    List<Bucket> list(Deadline deadline) {
-        return catalog.latest(deadline).list(BUCKETS).stream()
-                .map(entry -> new Bucket(
-                        entry.name(), Instant.ofEpochMilli(entry.value().getCreatedMillis())))
-                .toList();
+    /** Returns whether this call deleted the bucket. If so, no node believes in it any more. */
+    private boolean markDeleted(Entry<BucketRecord> closing, Deadline deadline) {
+        BucketRecord.Builder deleted =
+                BucketRecord.newBuilder().setState(DELETED).setId(random.nextLong());
+        var isProposed = new AtomicBoolean();
+        Optional<Entry<BucketRecord>> after = catalog.change(deadline, transaction -> {
+            if (!isUnchanged(closing, transaction)) {
+                return transaction.get(BUCKETS, closing.name());
+            }
+            isProposed.set(true);
+            return Optional.of(put(closing.name(), deleted, transaction));
+        });
+        Optional<Long> id = after.map(entry -> entry.value().getId());
+        if (id.equals(Optional.of(deleted.getId()))) {
+            freeName(after.orElseThrow());
+            return true;
+        }
+        // A commit that was in doubt for long may have been followed by another caller's freeing of the name.
+        if (isProposed.get()
+                && after.filter(entry -> !isLive(entry)
+                                || entry.value().getId() == closing.value().getId())
+                        .isEmpty()) {
+            throw new StoreException.OutcomeUnknown("the bucket has been deleted, by this request or by another", null);
+        }
+        return false;
+    }
+
+    private void freeName(Entry<BucketRecord> deleted) {
+        catalog.awaitOldLeases();
+        entries.tidy(deleted, transaction -> transaction.remove(BUCKETS, deleted.name()));
     }
 
     private boolean isEmpty(String bucket, Deadline deadline) {

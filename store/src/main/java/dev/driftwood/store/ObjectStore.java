@@ -2,6 +2,7 @@ package dev.driftwood.store;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
@@ -56,7 +57,10 @@ public interface ObjectStore extends ObjectCalls {
     /** @return false if it existed already */
     boolean createBucket(String bucket, Deadline deadline);
 
-    /** Answered from this node's copy of the catalog, for a bucket that exists. */
+    /** The bucket, unless its deletion had returned before this call began. It usually costs no message. */
+    Optional<Bucket> bucket(String name, Deadline deadline);
+
+    /** Like {@link #bucket}, but a node that cannot read the catalog goes by the buckets that it has seen. */
     @Override
     boolean bucketExists(String bucket, Deadline deadline);
 

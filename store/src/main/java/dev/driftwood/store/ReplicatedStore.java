@@ -1,6 +1,5 @@
 package dev.driftwood.store;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -60,8 +59,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     /** A full page, and the replies that are being merged into it. */
     private static final long LISTING_MEMORY_BYTES = 1 << 20;
 
-    private static final Duration BUCKET_PATIENCE = Duration.ofSeconds(6);
-
     private final ObjectHeat heat = new ObjectHeat(System::nanoTime);
     private final long cacheBytes;
     private final Shards shards;
@@ -110,11 +107,11 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 upkeep,
                 Count.READ.in(meters, "from", "here"));
         catalog = new Catalog(groups, meters);
-        buckets = new Buckets(this, catalog);
+        buckets = new Buckets(this, shards, catalog);
         writer = new Writer(
                 new Uploads(shards, transport, shelf, custody, new Budget("uploads", 9 * sixteenth)),
                 settings.uploadLife(),
-                buckets::exists,
+                new BucketPasses(catalog),
                 catalog::leased);
         new FileService(shelf, custody, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
@@ -173,46 +170,22 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public WriteResult put(PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience)
             throws IOException {
-        WriteResult result = writer.put(request, body, sendersClock, patience);
-        return keepingItsBucket(request.name(), result, Deadline.after(patience));
+        return writer.put(request, body, sendersClock, patience);
     }
 
     @Override
     public WriteResult write(Mutation mutation, Deadline deadline) {
-        return keepingItsBucket(mutation.name(), writer.write(mutation, deadline), deadline);
+        return writer.write(mutation, deadline);
     }
 
     @Override
     public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
-        return keepingItsBucket(mutation.name(), writer.write(mutation, id, mark, deadline), deadline);
-    }
-
-    private WriteResult keepingItsBucket(ObjectName name, WriteResult result, Deadline deadline) {
-        if (result instanceof WriteResult.Written) {
-            buckets.keepFor(name, deadline);
-        }
-        return result;
+        return writer.write(mutation, id, mark, deadline);
     }
 
     @Override
     public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
-        return writer.prepare(put, deadline).map(prepared -> new PreparedWrite() {
-            @Override
-            public ByteString command() {
-                return prepared.command();
-            }
-
-            @Override
-            public void noteCommitted() {
-                prepared.noteCommitted();
-                buckets.keepFor(put.name(), Deadline.after(BUCKET_PATIENCE));
-            }
-
-            @Override
-            public void close() {
-                prepared.close();
-            }
-        });
+        return writer.prepare(put, deadline);
     }
 
     @Override
@@ -295,7 +268,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public boolean bucketExists(String bucket, Deadline deadline) {
-        return buckets.exists(bucket, deadline);
+        return new BucketEntries(catalog).exists(bucket, deadline);
+    }
+
+    @Override
+    public Optional<Bucket> bucket(String name, Deadline deadline) {
+        return new BucketEntries(catalog).find(name, deadline);
     }
 
     @Override
@@ -305,7 +283,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
 
     @Override
     public List<Bucket> buckets(Deadline deadline) {
-        return buckets.list(deadline);
+        return new BucketEntries(catalog).list(deadline);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.catalog.CatalogMachine;
@@ -22,8 +23,11 @@ import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,15 +45,23 @@ final class ScriptedLog {
         REPLY_LOST
     }
 
+    /** Runs before each call that one node makes, and may hold it up or fail it. */
+    interface Interceptor {
+        void before(Recipient to, MachineId machine, boolean isProposal) throws NotApplied;
+    }
+
     private final Machine machine = new ObjectMachine(new ObjectHeat(() -> 0));
-    private final MemoryTable table = new MemoryTable();
-    /** The catalog is outside the script: it always answers, and this one table stands for all of its groups. */
-    private final MemoryTable catalog = new MemoryTable();
+    private final MemoryTable tables = new MemoryTable();
+    private final MemoryTable table = tables.of(ObjectMachine.ID);
+    /** The catalog is outside the script. It has a table for each of its groups. */
+    private final Map<Recipient, MemoryTable> catalog = new HashMap<>();
 
     private final Queue<Fate> script = new ArrayDeque<>();
     private final Queue<Runnable> interludes = new ConcurrentLinkedQueue<>();
     private Fate afterScript = Fate.COMMITTED;
     private Roster roster = Roster.UNKNOWN;
+    private HashRange range = HashRange.ALL;
+    private MemoryTable upperHalf = new MemoryTable();
     private int queries;
     private long proposedBytes;
 
@@ -62,6 +74,12 @@ final class ScriptedLog {
     /** Holds the next proposal up while this runs. */
     void beforeNextProposal(Runnable interlude) {
         interludes.add(interlude);
+    }
+
+    /** Splits the shard, without any node's map hearing of it. */
+    synchronized void split() {
+        upperHalf = tables.copy();
+        range = HashRange.ALL.lowerHalf();
     }
 
     synchronized Roster roster() {
@@ -84,30 +102,46 @@ final class ScriptedLog {
         return machine.apply(command.build().toByteString(), table, context());
     }
 
-    private synchronized ByteString propose(ByteString command) throws NotApplied, OutcomeUnknown {
+    synchronized OptionalLong applyPrepared(KeyHash key, ByteString prepared) {
+        return ObjectMachine.applyPrepared(prepared, isInUpperHalf(key) ? upperHalf : tables, contextOf(key));
+    }
+
+    private synchronized ByteString propose(Recipient to, ByteString command) throws NotApplied, OutcomeUnknown {
         proposedBytes += command.size();
         Fate fate = script.isEmpty() ? afterScript : script.remove();
         if (fate == Fate.NOT_SENT) {
             throw new NotApplied("scripted");
         }
-        ByteString result = machine.apply(command, table, context());
+        ByteString result = machine.apply(command, tableOf(to), contextOf(to));
         if (fate == Fate.REPLY_LOST) {
             throw new OutcomeUnknown("scripted");
         }
         return result;
     }
 
-    private synchronized ByteString query(ByteString query) {
+    private synchronized ByteString query(Recipient to, ByteString query) {
         queries++;
-        return machine.query(query, table, context());
+        return machine.query(query, tableOf(to), contextOf(to));
     }
 
-    private synchronized ByteString applyToCatalog(ByteString command) {
-        return new CatalogMachine().apply(command, catalog, context());
+    private boolean isInUpperHalf(Recipient to) {
+        return to instanceof KeyHash hash && !range.contains(hash);
     }
 
-    private synchronized ByteString queryCatalog(ByteString query) {
-        return new CatalogMachine().query(query, catalog, context());
+    private MemoryTable tableOf(Recipient to) {
+        return isInUpperHalf(to) ? upperHalf.of(ObjectMachine.ID) : table;
+    }
+
+    private Context contextOf(Recipient to) {
+        return isInUpperHalf(to) ? new Context(new ShardId(2), 0, roster, HashRange.ALL.upperHalf()) : context();
+    }
+
+    private synchronized ByteString applyToCatalog(Recipient to, ByteString command) {
+        return new CatalogMachine().apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), context());
+    }
+
+    private synchronized ByteString queryCatalog(Recipient to, ByteString query) {
+        return new CatalogMachine().query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), context());
     }
 
     private synchronized <T> T read(BiFunction<TableView, Context, T> reader) {
@@ -115,16 +149,21 @@ final class ScriptedLog {
     }
 
     private synchronized Context context() {
-        return new Context(SHARD, 0, roster, HashRange.ALL);
+        return new Context(SHARD, 0, roster, range);
     }
 
     /** The log as one node sees it. Nobody leads, so the shard's clock moves only when the test moves it. */
     final class View implements Groups, Replica {
         private final NodeId self;
         private Predicate<Replica> promotion = _ -> true;
+        private volatile Interceptor interceptor = (_, _, _) -> {};
 
         View(NodeId self) {
             this.self = self;
+        }
+
+        void intercept(Interceptor next) {
+            interceptor = next;
         }
 
         boolean mayBePromoted() {
@@ -137,13 +176,15 @@ final class ScriptedLog {
         @Override
         public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
                 throws NotApplied, OutcomeUnknown {
+            interceptor.before(to, id, true);
             Optional.ofNullable(interludes.poll()).ifPresent(Runnable::run);
-            return id.equals(CatalogMachine.ID) ? applyToCatalog(command) : ScriptedLog.this.propose(command);
+            return id.equals(CatalogMachine.ID) ? applyToCatalog(to, command) : ScriptedLog.this.propose(to, command);
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) {
-            return id.equals(CatalogMachine.ID) ? queryCatalog(query) : ScriptedLog.this.query(query);
+        public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+            interceptor.before(to, id, false);
+            return id.equals(CatalogMachine.ID) ? queryCatalog(to, query) : ScriptedLog.this.query(to, query);
         }
 
         @Override

@@ -31,7 +31,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,19 +225,6 @@ class WritingTest extends StoreScenario {
         outsider.store().write(new Mutation.Delete(name, Condition.ALWAYS), deadline());
         assertThat(a.store().deleteBucket("photos", deadline())).isEqualTo(ObjectStore.BucketRemoval.REMOVED);
         assertThat(outsider.store().write(append, deadline())).isEqualTo(noSuchBucket);
-    }
-
-    @Test
-    void aWriteThatIsHeldUpWhileItsBucketIsRemovedPutsTheBucketBack() {
-        assertThat(a.store().createBucket("photos", deadline())).isTrue();
-        var removal = new AtomicReference<ObjectStore.BucketRemoval>();
-        rig.log.beforeNextProposal(() -> removal.set(a.store().deleteBucket("photos", deadline())));
-
-        var append = new Mutation.Append(ObjectName.of("photos", "cat"), ByteString.EMPTY);
-        assertThat(outsider.store().write(append, deadline())).isInstanceOf(WriteResult.Written.class);
-
-        assertThat(removal).hasValue(ObjectStore.BucketRemoval.REMOVED);
-        assertThat(b.store().bucketExists("photos", deadline())).isTrue();
     }
 
     /** Puts the content with a pause half way, during which the interlude happens. */

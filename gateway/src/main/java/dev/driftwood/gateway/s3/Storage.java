@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
@@ -25,10 +26,8 @@ import java.util.function.UnaryOperator;
 record Storage(ObjectStore store, RequestAdmission admission) {
     static final long MAX_OBJECT_BYTES = 5L << 30;
 
-    void requireBucket(String bucket, Deadline deadline) throws RequestFailure {
-        if (!store.bucketExists(bucket, deadline)) {
-            throw noSuchBucket(bucket);
-        }
+    Bucket requireBucket(String bucket, Deadline deadline) throws RequestFailure {
+        return store.bucket(bucket, deadline).orElseThrow(() -> noSuchBucket(bucket));
     }
 
     ObjectVersion open(ObjectName name) throws RequestFailure {
@@ -38,8 +37,7 @@ record Storage(ObjectStore store, RequestAdmission admission) {
     ObjectVersion open(ObjectName name, Deadline deadline) throws RequestFailure {
         Optional<ObjectVersion> found = store.open(name, deadline);
         if (found.isEmpty()) {
-            requireBucket(name.bucket(), deadline);
-            throw noSuchKey(name);
+            throw store.bucketExists(name.bucket(), deadline) ? noSuchKey(name) : noSuchBucket(name.bucket());
         }
         return found.get();
     }

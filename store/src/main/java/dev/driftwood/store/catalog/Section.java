@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.driftwood.store.wire.CatalogEntry;
+import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Instant;
 
 /**
@@ -17,6 +18,14 @@ public record Section<T extends MessageLite>(String name, Parser<T> parser) {
      * @param modified by the writer's clock, for people to read: nothing is ordered by it
      */
     public record Entry<T>(String name, T value, long revision, Instant modified) {}
+
+    /** The state of its segment in which the entry was written. */
+    public SegmentRevision revisionOf(Entry<T> entry) {
+        return SegmentRevision.newBuilder()
+                .setSegment(Segment.numberFor(keyOf(entry.name())))
+                .setRevision(entry.revision())
+                .build();
+    }
 
     String keyOf(String entryName) {
         return name + "/" + entryName;

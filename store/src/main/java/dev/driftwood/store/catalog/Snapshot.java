@@ -3,6 +3,7 @@ package dev.driftwood.store.catalog;
 import com.google.protobuf.MessageLite;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.wire.CatalogState;
+import dev.driftwood.store.wire.SegmentRevision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +39,15 @@ public final class Snapshot {
                 .map(stored -> section.decode(stored.getKey().substring(prefix.length()), stored.getValue()))
                 .sorted(Comparator.comparing(Entry::name))
                 .toList();
+    }
+
+    /** The state of the segment from which {@link #get} answers for this name. Its revision rises with every change. */
+    public SegmentRevision revisionFor(Section<?> section, String name) {
+        Segment segment = segment(Segment.numberFor(section.keyOf(name)));
+        return SegmentRevision.newBuilder()
+                .setSegment(segment.number())
+                .setRevision(segment.revision())
+                .build();
     }
 
     Segment segment(int number) {

@@ -9,9 +9,11 @@ import dev.driftwood.store.wire.CatalogInstall;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -28,6 +30,7 @@ public final class Transaction {
     private final Instant now;
     private final Map<Integer, Long> expectedRevisions = new HashMap<>();
     private final Map<Integer, CatalogEntries.Builder> written = new TreeMap<>();
+    private final Set<Integer> grown = new HashSet<>();
 
     Transaction(Snapshot base, long leastNewRevision, Instant now) {
         this.base = base;
@@ -55,6 +58,11 @@ public final class Transaction {
     public <T extends MessageLite> long put(Section<T> section, String name, T value) {
         String key = section.keyOf(name);
         long revision = nextRevision(Segment.numberFor(key));
+        if (get(section, name)
+                .filter(old -> old.value().getSerializedSize() >= value.getSerializedSize())
+                .isEmpty()) {
+            grown.add(Segment.numberFor(key));
+        }
         edit(key)
                 .putEntries(
                         key,
@@ -75,13 +83,14 @@ public final class Transaction {
         return exists;
     }
 
-    /** Entries may always be removed or made smaller, so a full catalog can be emptied. */
+    /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */
     List<Segment> changedSegments() {
         var changed = new ArrayList<Segment>();
         written.forEach((number, entries) -> changed.add(new Segment(number, nextRevision(number), entries.build())));
         for (Segment segment : changed) {
             int before = base.segment(segment.number()).entries().getSerializedSize();
-            if (segment.entries().getSerializedSize() > Math.max(Segment.MAX_BYTES, before)) {
+            if (grown.contains(segment.number())
+                    && segment.entries().getSerializedSize() > Math.max(Segment.MAX_BYTES, before)) {
                 throw new StoreException.DiskFull("the catalog is full: delete some functions, keys or buckets");
             }
         }

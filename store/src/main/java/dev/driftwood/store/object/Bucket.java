@@ -2,4 +2,5 @@ package dev.driftwood.store.object;
 
 import java.time.Instant;
 
-public record Bucket(String name, Instant created) {}
+/** @param id differs from that of every other bucket that has had this name */
+public record Bucket(String name, long id, Instant created) {}

@@ -31,6 +31,7 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
+import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
@@ -38,10 +39,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Gatherers;
 
 /** Every shard's {@link ObjectMachine}, in its own terms. Queries are linearizable, and tried until their deadline. */
 public final class Shards {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final int FENCES_AT_ONCE = 32;
 
     private final Groups groups;
     private final MapCache maps;
@@ -80,6 +83,32 @@ public final class Shards {
 
     public Applied propose(Recipient to, Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
         return parse(groups.propose(to, ObjectMachine.ID, command.toByteString(), deadline), Applied.parser());
+    }
+
+    /** Returns once every shard refuses the writes that an earlier revision of the segment admitted. */
+    public void fence(SegmentRevision least, Deadline deadline) {
+        Command command = Command.newBuilder().setFence(least).build();
+        ranges().stream()
+                .gather(Gatherers.mapConcurrent(FENCES_AT_ONCE, range -> proposeThroughout(range, command, deadline)))
+                .forEach(_ -> {});
+    }
+
+    /** Each shard says where its keys end, so none is missed even if this node's map has not heard of a split. */
+    private HashRange proposeThroughout(HashRange range, Command command, Deadline deadline) {
+        var next = new KeyHash(range.first());
+        while (true) {
+            try {
+                long last = propose(next, command, deadline).getLastHash();
+                if (last >= range.last()) {
+                    return range;
+                }
+                next = new KeyHash(last + 1);
+            } catch (NotApplied | OutcomeUnknown failure) {
+                if (!deadline.pause(RETRY_PAUSE)) {
+                    throw unavailable(next, failure);
+                }
+            }
+        }
     }
 
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {
@@ -161,11 +190,15 @@ public final class Shards {
                 return parse(groups.query(key, by, ObjectMachine.ID, encoded, deadline), answers);
             } catch (NotApplied failure) {
                 if (!deadline.pause(RETRY_PAUSE)) {
-                    throw new StoreException.Unavailable(
-                            "no majority of " + of(key) + " answered in time: " + failure.getMessage(), failure);
+                    throw unavailable(key, failure);
                 }
             }
         }
+    }
+
+    private StoreException unavailable(KeyHash key, Exception failure) {
+        return new StoreException.Unavailable(
+                "no majority of " + of(key) + " answered in time: " + failure.getMessage(), failure);
     }
 
     private static Set<NodeId> ids(List<String> names) {

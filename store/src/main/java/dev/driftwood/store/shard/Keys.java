@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
  * a serial                   StoredFile  the files that versions name, in the order of their commits
  * f issued nonce             serial      the same files, by name
  * k issued nonce             Result      of the client write with this ticket
+ * b segment                  number      the least revision of that part of the catalog that may admit a write
  * m writer                   number      the writer's highest mark
  * w writer sequence step     Result      of the numbered write
  * </pre>
@@ -75,6 +76,10 @@ final class Keys {
 
     static ByteString ticket(long issuedAt, long nonce) {
         return numbered('k', issuedAt, nonce);
+    }
+
+    static ByteString fence(int segment) {
+        return numbered('b', segment);
     }
 
     static ByteString mark(long writer) {

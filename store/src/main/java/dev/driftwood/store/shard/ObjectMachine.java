@@ -21,6 +21,7 @@ import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.Result;
+import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
 import dev.driftwood.store.wire.Write;
@@ -38,7 +39,7 @@ import java.util.OptionalLong;
  * refused if the log has retired either. A replica deletes a file only if, in one state of this machine, its ticket is
  * retired and no version names it; no later state can then name it, however slow its writer is.
  *
- * <p><b>Why a split is safe.</b> Each half keeps the whole table: the clock, the floor of versions, and every remembered
+ * <p><b>Why a split is safe.</b> Each half keeps the whole table: the clock, the floor of versions, the fences, and every remembered
  * result and mark. So for its own keys it is the same machine as before. The other half's keys are never asked for, are
  * left out of scans, and are collected by later ticks.
  *
@@ -107,6 +108,7 @@ public final class ObjectMachine implements Machine {
             case TICK ->
                 Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
+            case FENCE -> fence(command.getFence(), table, context);
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 command.getSeveral().getCommandsList().forEach(each -> all.addEach(apply(each, table, state, context)));
@@ -186,6 +188,9 @@ public final class ObjectMachine implements Machine {
         if (write.hasTicket() && write.getTicket().getIssuedAt() < oldestLive) {
             return Optional.of(Refusal.TICKET_RETIRED);
         }
+        if (write.hasAdmittedBy() && isFencedOff(write.getAdmittedBy(), table)) {
+            return Optional.of(Refusal.FENCED);
+        }
         if (content.hasFile() && content.getFile().getTicket().getIssuedAt() < oldestLive) {
             return Optional.of(Refusal.UPLOAD_RETIRED);
         }
@@ -205,6 +210,18 @@ public final class ObjectMachine implements Machine {
             return Optional.of(Refusal.NO_ROOM);
         }
         return Optional.empty();
+    }
+
+    private static boolean isFencedOff(SegmentRevision seen, Table table) {
+        return seen.getRevision() < Rows.number(table, Keys.fence(seen.getSegment()), 0);
+    }
+
+    /** A fence only rises, so this may be repeated, or arrive late. */
+    private static Applied.Builder fence(SegmentRevision least, Table table, Context context) {
+        if (!isFencedOff(least, table)) {
+            table.put(Keys.fence(least.getSegment()), Keys.number(least.getRevision()));
+        }
+        return Applied.newBuilder().setLastHash(context.range().last());
     }
 
     private static boolean isMajorityCramped(ShardState.Builder state, Roster roster) {

@@ -17,9 +17,11 @@ import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
+import dev.driftwood.store.write.BucketGate.Pass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class Commit implements AutoCloseable {
     private final ShardId shard;
     private final Patience patience;
     private @Nullable Upload upload;
+    private Optional<Pass> pass = Optional.empty();
     private boolean inDoubt;
 
     Commit(Uploads uploads, Tickets tickets, ContentDeduplicator deduplicator, KeyHash key, Patience patience) {
@@ -76,14 +79,16 @@ final class Commit implements AutoCloseable {
         whole.finish();
     }
 
-    WriteResult write(Write.Builder write) {
+    /** @param admitted is empty if the writer found no bucket */
+    WriteResult write(Write.Builder write, Optional<Pass> admitted) {
+        show(admitted, write);
         ByteString bytes = inlineBytes(write);
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
         }
         try {
             while (true) {
-                if (upload != null) {
+                if (upload != null && !write.getNoSuchBucket()) {
                     upload.awaitSynced(content(write));
                 }
                 if (write.getIdCase() == Write.IdCase.ID_NOT_SET) {
@@ -101,7 +106,8 @@ final class Commit implements AutoCloseable {
     }
 
     /** Sends nothing to the log. Closing the result closes this commit. */
-    PreparedWrite leaveToCaller(Write.Builder write) {
+    PreparedWrite leaveToCaller(Write.Builder write, Pass admitted) {
+        show(Optional.of(admitted), write);
         if (upload != null) {
             upload.awaitSynced(content(write));
         } else {
@@ -145,6 +151,7 @@ final class Commit implements AutoCloseable {
                 }
                 write.clearTicket();
             }
+            case FENCED -> show(pass.orElseThrow().renew(patience.deadline()), write);
             case ROSTER_RETIRED -> Objects.requireNonNull(upload).followRoster(patience.deadline());
             case UPLOAD_RETIRED -> Objects.requireNonNull(upload).reissue();
             // The log reaches every holder, but a file can go round the full one.
@@ -152,6 +159,15 @@ final class Commit implements AutoCloseable {
             case NO_ROOM -> throw new StoreException.DiskFull("the disks of " + shard + " are full");
             case BYTES_UNKNOWN -> content(write).getSharedBuilder().setBytes(bytes);
             case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal: upgrade");
+        }
+    }
+
+    /** Even without a bucket the write goes to the log, which alone knows whether an earlier send of it applied. */
+    private void show(Optional<Pass> latest, Write.Builder write) {
+        pass = latest;
+        pass.flatMap(Pass::admittedBy).ifPresentOrElse(write::setAdmittedBy, write::clearAdmittedBy);
+        if (pass.isEmpty()) {
+            write.setNoSuchBucket(true);
         }
     }
 

@@ -22,6 +22,7 @@ import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Write;
+import dev.driftwood.store.write.BucketGate.Pass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -30,7 +31,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -41,37 +41,37 @@ public final class Writer {
     private final Uploads uploads;
     private final Tickets tickets;
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
-    private final BiPredicate<String, Deadline> bucketAdmits;
+    private final BucketGate buckets;
     private final Supplier<Optional<Snapshot>> leasedCatalog;
     private final Subscriptions subscriptions = new Subscriptions();
 
     public Writer(
-            Uploads uploads,
-            Duration ticketLife,
-            BiPredicate<String, Deadline> bucketAdmits,
-            Supplier<Optional<Snapshot>> leasedCatalog) {
+            Uploads uploads, Duration ticketLife, BucketGate buckets, Supplier<Optional<Snapshot>> leasedCatalog) {
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         this.tickets = new Tickets(uploads.shards(), ticketLife);
-        this.bucketAdmits = bucketAdmits;
+        this.buckets = buckets;
     }
 
     public WriteResult write(Mutation mutation, Deadline deadline) {
-        return bucketAdmits.test(mutation.name().bucket(), deadline)
-                ? commit(mutation.name(), Commands.write(mutation, Instant.now()), Patience.until(deadline))
+        Optional<Pass> pass = buckets.admit(mutation.name().bucket(), deadline);
+        return pass.isPresent()
+                ? commit(mutation.name(), Commands.write(mutation, Instant.now()), pass, Patience.until(deadline))
                 : NO_SUCH_BUCKET;
     }
 
     public WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline) {
+        Optional<Pass> pass = buckets.admit(mutation.name().bucket(), deadline);
         Write.Builder write = Commands.write(mutation, Instant.now()).setNumbered(Commands.numbered(id, mark));
-        if (!bucketAdmits.test(mutation.name().bucket(), deadline)) {
+        if (pass.isEmpty()) {
             write.setNoSuchBucket(true);
         }
-        return commit(mutation.name(), write, Patience.until(deadline));
+        return commit(mutation.name(), write, pass, Patience.until(deadline));
     }
 
     public Optional<PreparedWrite> prepare(Mutation.Put put, Deadline deadline) {
-        if (!bucketAdmits.test(put.name().bucket(), deadline)) {
+        Optional<Pass> pass = buckets.admit(put.name().bucket(), deadline);
+        if (pass.isEmpty()) {
             return Optional.empty();
         }
         Patience patience = Patience.until(deadline);
@@ -81,10 +81,10 @@ public final class Writer {
             if (put.bytes().size() > MAX_INLINE_BYTES) {
                 try (var _ = reserveMemory(patience)) {
                     commit.upload(put.bytes());
-                    return Optional.of(commit.leaveToCaller(write));
+                    return Optional.of(commit.leaveToCaller(write, pass.get()));
                 }
             }
-            return Optional.of(commit.leaveToCaller(write));
+            return Optional.of(commit.leaveToCaller(write, pass.get()));
         } catch (RuntimeException e) {
             commit.close();
             throw e;
@@ -102,13 +102,14 @@ public final class Writer {
         ByteString start =
                 UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(MAX_INLINE_BYTES + 1));
         Patience patience = Patience.forStream(standstill);
-        if (!bucketAdmits.test(request.name().bucket(), patience.deadline())) {
+        Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline());
+        if (pass.isEmpty()) {
             return NO_SUCH_BUCKET;
         }
         if (start.size() <= MAX_INLINE_BYTES) {
             Content.Builder content = Commands.inline(start);
             request.etag().ifPresent(content::setEtag);
-            return commit(request.name(), Commands.put(request, content, Instant.now()), patience);
+            return commit(request.name(), Commands.put(request, content, Instant.now()), pass, patience);
         }
         try (var _ = reserveMemory(patience);
                 Commit commit = begin(request.name(), patience)) {
@@ -127,26 +128,24 @@ public final class Writer {
                 upload.append(chunk);
             }
             upload.finish();
-            // The body may have taken long enough for the bucket to be deleted.
-            if (!bucketAdmits.test(request.name().bucket(), patience.deadline())) {
-                return NO_SUCH_BUCKET;
-            }
+            // The body may have taken longer than the lease by which the write names its subscriptions.
+            var _ = buckets.exists(request.name().bucket(), patience.deadline());
             Content.Builder content =
                     Content.newBuilder().setEtag(request.etag().orElseGet(etag::finish));
-            return commit.write(notifying(request.name(), Commands.put(request, content, Instant.now())));
+            return commit.write(notifying(request.name(), Commands.put(request, content, Instant.now())), pass);
         }
     }
 
-    private WriteResult commit(ObjectName name, Write.Builder unaddressed, Patience patience) {
+    private WriteResult commit(ObjectName name, Write.Builder unaddressed, Optional<Pass> pass, Patience patience) {
         Write.Builder write = notifying(name, unaddressed);
         ByteString bytes = Commit.inlineBytes(write);
         try (Commit commit = begin(name, patience)) {
             if (bytes.size() <= MAX_INLINE_BYTES) {
-                return commit.write(write);
+                return commit.write(write, pass);
             }
             try (var _ = reserveMemory(patience)) {
                 commit.upload(bytes);
-                return commit.write(write);
+                return commit.write(write, pass);
             }
         }
     }

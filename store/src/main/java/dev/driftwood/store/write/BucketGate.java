@@ -1,0 +1,23 @@
+package dev.driftwood.store.write;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.store.wire.SegmentRevision;
+import java.util.Optional;
+
+/** Lets writes into buckets. */
+public interface BucketGate {
+    /** It renews this node's lease on the catalog if it can, and otherwise answers from what the node has seen. */
+    boolean exists(String bucket, Deadline deadline);
+
+    /** Returns nothing if there is no such bucket. While one is being deleted, it waits to see which it will be. */
+    Optional<Pass> admit(String bucket, Deadline deadline);
+
+    /** Leave to write to one bucket, which lasts until a shard says that it is out of date. */
+    interface Pass {
+        /** What the write shows to its shard. The system's bucket needs nothing. */
+        Optional<SegmentRevision> admittedBy();
+
+        /** A pass for the same bucket from a later state of the catalog, or nothing if it has been deleted. */
+        Optional<Pass> renew(Deadline deadline);
+    }
+}

@@ -1,0 +1,268 @@
+package dev.driftwood.store;
+
+import static dev.driftwood.store.StoreRig.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.store.ObjectStore.BucketRemoval;
+import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.PreparedWrite;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteId;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.ObjectMachine;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node {@code a} deletes the bucket, and the outsider writes to it. */
+class BucketsTest extends StoreScenario {
+    private static final String BUCKET = "album";
+    private static final ByteString TEXT = ByteString.copyFromUtf8("text");
+    private static final WriteResult NO_SUCH_BUCKET = new WriteResult.Rejected(WriteResult.Reason.NO_SUCH_BUCKET);
+
+    /** After a split, it is in the half that no node's map knows of. */
+    private static final ObjectName PHOTO = IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> ObjectName.of(BUCKET, "photo" + i))
+            .filter(name -> HashRange.ALL.upperHalf().contains(name.hash()))
+            .findFirst()
+            .orElseThrow();
+
+    private static final Mutation.Put PUT = new Mutation.Put(PHOTO, TEXT, Metadata.NONE, Condition.ALWAYS);
+
+    enum Kind {
+        SMALL,
+        STREAMED,
+        NUMBERED_APPEND;
+
+        WriteResult write(ObjectStore store) throws IOException {
+            return switch (this) {
+                case SMALL -> store.write(PUT, deadline());
+                case STREAMED ->
+                    store.put(
+                            new PutRequest(PHOTO, Metadata.NONE, Condition.ALWAYS),
+                            Channels.newChannel(new ByteArrayInputStream(new byte[StoreRig.MIB])),
+                            StoreRig.PATIENCE);
+                case NUMBERED_APPEND ->
+                    store.write(new Mutation.Append(PHOTO, TEXT), new WriteId(1, 1, 0), 0, deadline());
+            };
+        }
+    }
+
+    private static final class Crash extends RuntimeException {}
+
+    @BeforeEach
+    void createBucketWithASetting() {
+        assertThat(a.store().createBucket(BUCKET, deadline())).isTrue();
+        // Directly, since nothing here needs to wait for the leases.
+        a.store().catalog().change(deadline(), transaction -> {
+            var record =
+                    transaction.get(BucketEntries.BUCKETS, BUCKET).orElseThrow().value();
+            return transaction.put(
+                    BucketEntries.BUCKETS,
+                    BUCKET,
+                    record.toBuilder().putSettings("policy", TEXT).build());
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aWriteThatIsHeldUpWhileItsBucketIsDeletedIsRefusedEvenByAShardThatHasJustSplit(Kind kind) throws IOException {
+        rig.log.split();
+        holdUpTheWriteWhile(() -> assertThat(delete()).isEqualTo(BucketRemoval.REMOVED));
+
+        assertThat(kind.write(outsider.store())).isEqualTo(NO_SUCH_BUCKET);
+        assertGone();
+    }
+
+    @Test
+    void aWriteThatWasPreparedBeforeTheDeletionDoesNotApplyInAHalfThatSplitsOffAfterIt() {
+        try (PreparedWrite prepared = outsider.store().prepare(PUT, deadline()).orElseThrow()) {
+            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+            rig.log.split();
+
+            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
+        }
+        assertGone();
+    }
+
+    @Test
+    void aWriteThatWasMeantForADeletedBucketStaysOutOfTheNextOfThatName() {
+        holdUpTheWriteWhile(() -> {
+            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+            assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+        });
+
+        assertThatThrownBy(() -> outsider.store().write(PUT, deadline()))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(objects().objects()).isEmpty();
+        assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+    }
+
+    @Test
+    void aNodeThatCannotReadTheCatalogConfirmsNoWriteToADeletedBucket() {
+        assertThat(outsider.store().bucketExists(BUCKET, deadline())).isTrue();
+        outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
+        assertThat(outsider.store().write(new Mutation.Delete(PHOTO, Condition.ALWAYS), deadline()))
+                .isInstanceOf(WriteResult.Written.class);
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+
+        assertThatThrownBy(() -> outsider.store().write(PUT, Deadline.after(Duration.ofSeconds(3))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertGone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void aWriteAtAnyStepOfADeletionEitherIsRefusedOrKeepsTheBucketWhole(int step) {
+        assertThat(outsider.store().bucketExists(BUCKET, deadline())).isTrue();
+        var written = new AtomicReference<WriteResult>();
+        beforeStep(step, () -> {
+            written.set(outsider.store().write(PUT, deadline()));
+            assertThat(isListed()).isEqualTo(written.get() instanceof WriteResult.Written);
+        });
+
+        if (delete() == BucketRemoval.REMOVED) {
+            assertThat(written).hasValue(NO_SUCH_BUCKET);
+            assertGone();
+        } else {
+            assertThat(written.get()).isInstanceOf(WriteResult.Written.class);
+            assertWhole();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void aCrashAtAnyStepOfADeletionLeavesTheBucketWholeOrGone(int step) {
+        assertThat(outsider.store().bucketExists(BUCKET, deadline())).isTrue();
+        beforeStep(step, () -> {
+            throw new Crash();
+        });
+        assertThatThrownBy(this::delete).isInstanceOf(Crash.class);
+
+        if (outsider.store().write(PUT, deadline()) instanceof WriteResult.Written) {
+            assertWhole();
+        } else {
+            assertGone();
+            assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+            assertThat(policyAt(outsider)).isEmpty();
+            assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void aSettingThatIsRemovedDuringARefusedDeletionStaysRemoved(int step) {
+        beforeStep(step, () -> {
+            assertThat(new BucketSettings(b.store().catalog()).set(BUCKET, "policy", Optional.empty(), deadline()))
+                    .isTrue();
+            assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+        });
+
+        assertThat(delete()).isEqualTo(BucketRemoval.NOT_EMPTY);
+        assertThat(policyAt(c)).isEmpty();
+    }
+
+    @Test
+    void aDeletionThatLosesAShardHalfWayChangesNothing() {
+        var isMarked = new AtomicBoolean();
+        a.groups().intercept((to, machine, isProposal) -> {
+            isMarked.compareAndSet(false, isProposal && to.equals(GroupId.MAP));
+            failIf(isMarked.get() && machine.equals(ObjectMachine.ID));
+        });
+
+        assertThatThrownBy(() -> a.store().deleteBucket(BUCKET, Deadline.after(Duration.ofSeconds(2))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+        assertWhole();
+    }
+
+    @Test
+    void aRepeatedCreationSucceedsOnlyOnceTheBucketWouldOutliveTheMapsGroup() {
+        a.groups().intercept((to, _, _) -> failIf(!to.equals(GroupId.MAP)));
+        assertThatThrownBy(() -> a.store().createBucket("second", Deadline.after(Duration.ofSeconds(2))))
+                .isInstanceOf(StoreException.OutcomeUnknown.class);
+
+        assertThat(b.store().createBucket("second", deadline())).isFalse();
+
+        c.groups().intercept((to, _, _) -> failIf(to.equals(GroupId.MAP)));
+        assertThat(c.store().bucketExists("second", deadline())).isTrue();
+        assertThat(c.store().createBucket("second", deadline())).isFalse();
+    }
+
+    private void holdUpTheWriteWhile(Runnable interlude) {
+        var isFirst = new AtomicBoolean(true);
+        outsider.groups().intercept((_, _, isProposal) -> {
+            if (isProposal && isFirst.getAndSet(false)) {
+                interlude.run();
+            }
+        });
+    }
+
+    /** A step is a call to a shard, or a change at the catalog's primary. */
+    private void beforeStep(int step, Runnable interlude) {
+        var steps = new AtomicInteger();
+        a.groups().intercept((to, machine, isProposal) -> {
+            boolean isStep = machine.equals(ObjectMachine.ID) || (isProposal && to.equals(GroupId.MAP));
+            if (isStep && steps.getAndIncrement() == step) {
+                interlude.run();
+            }
+        });
+    }
+
+    private static void failIf(boolean isCutOff) throws NotApplied {
+        if (isCutOff) {
+            throw new NotApplied("cut off");
+        }
+    }
+
+    private BucketRemoval delete() {
+        return a.store().deleteBucket(BUCKET, deadline());
+    }
+
+    private void assertWhole() {
+        assertThat(isListed()).isTrue();
+        assertThat(policyAt(c)).contains(TEXT);
+        assertThat(objects().objects()).hasSize(1);
+    }
+
+    private void assertGone() {
+        assertThat(isListed()).isFalse();
+        assertThat(objects().objects()).isEmpty();
+    }
+
+    private boolean isListed() {
+        return !c.store().buckets(deadline()).isEmpty();
+    }
+
+    private Listing objects() {
+        return c.store().list(new Listing.Request(BUCKET, "", "", "", 10), deadline());
+    }
+
+    private static Optional<ByteString> policyAt(Node node) {
+        return new BucketSettings(node.store().catalog()).get(BUCKET, "policy", deadline());
+    }
+}
