@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.store.object.Bucket;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
@@ -9,6 +8,7 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
