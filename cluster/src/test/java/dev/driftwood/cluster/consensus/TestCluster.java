@@ -3,6 +3,9 @@ package dev.driftwood.cluster.consensus;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Tap;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.ratis.BatchingPolicy;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
@@ -35,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +167,9 @@ final class TestCluster implements AutoCloseable {
     }
 
     void hearOf(Split split) {
-        splits.add(split);
+        if (!splits.contains(split)) {
+            splits.add(split);
+        }
         publish();
     }
 
@@ -194,7 +200,7 @@ final class TestCluster implements AutoCloseable {
         private final String name;
         private final Function<Transport, BatchingPolicy> batching;
         private Address address;
-        private @Nullable Life life;
+        private volatile @Nullable Life life;
         private volatile boolean running;
         private volatile boolean retired;
 
@@ -206,6 +212,11 @@ final class TestCluster implements AutoCloseable {
         }
 
         Node start() throws IOException {
+            return start(_ -> {});
+        }
+
+        /** @param taps runs before any replica is open */
+        Node start(Consumer<Transport> taps) throws IOException {
             Identity identity = Identity.open(Files.createDirectories(folder), name);
             var maps = new MapCache(folder);
             var settings = new Transport.Settings(address, address, new Secret("a secret for tests"), MEMORY_BYTES);
@@ -225,6 +236,7 @@ final class TestCluster implements AutoCloseable {
             groups.register(new Lists());
             groups.register(new Tallies());
             groups.promoteWhen(_ -> holdsItsFiles);
+            taps.accept(transport);
             groups.start();
             life = new Life(identity, maps, transport, groups);
             running = true;
@@ -246,6 +258,11 @@ final class TestCluster implements AutoCloseable {
 
         Path shardFolder() {
             return life().identity.stateDir().resolve("groups/" + SHARD.value());
+        }
+
+        /** It lasts until the node stops. */
+        <Q extends MessageLite, R extends MessageLite> void tap(Rpc<Q, R> rpc, Tap<Q, R> tap) {
+            Tap.install(life().transport, rpc, tap);
         }
 
         RatisGroups groups() {

@@ -45,6 +45,7 @@ final class Applier extends BaseStateMachine {
     private final State state;
     private final Segments segments;
     private final VoteFile votes;
+    private final ForkDetector forks;
     private final Runnable afterEachEntry;
 
     /** Ratis wants a snapshot to have a file. Nothing reads this one's contents: {@link Outbound} sends the state. */
@@ -88,10 +89,11 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    Applier(ReplicaHost host, State state, Segments segments, VoteFile votes, Runnable afterEachEntry) {
+    Applier(ReplicaHost host, State state, Segments segments, VoteFile votes, ForkDetector forks, Runnable afterEachEntry) {
         this.host = host;
         this.state = state;
         this.segments = segments;
+        this.forks = forks;
         this.afterEachEntry = afterEachEntry;
         this.tokenFile = new Empty(votes.path().toAbsolutePath());
         this.votes = votes;
@@ -220,6 +222,7 @@ final class Applier extends BaseStateMachine {
         try {
             if (!state.isDamaged() && !state.isOutOfRoom()) {
                 change.make();
+                forks.compare();
             }
         } catch (OutOfRoom _) {
             // The entry is applied when the replica is next opened.

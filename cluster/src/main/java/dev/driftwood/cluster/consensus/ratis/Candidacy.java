@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * is made under the right lock. Whatever ends an election does so under the lock too, so one that is still running when
  * it has the lock is still the server's current one.
  */
-record Candidacy(RaftServer.Division division, Object election, Object wrapper) implements InvocationHandler {
+record Candidacy(RaftServer.Division division, Configurations configurations, Object election, Object wrapper) implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");
     private static final Method IS_RUNNING = method(ELECTION, "shouldRun");
@@ -33,7 +33,7 @@ record Candidacy(RaftServer.Division division, Object election, Object wrapper) 
     private static final Set<String> CHANGES = Set.of("initElection", "changeToLeader", "rejected");
 
     /** Call it before asking for any vote. Returns false if no election is under way any more. */
-    static boolean guard(RaftServer.Division division) {
+    static boolean guard(RaftServer.Division division, Configurations configurations) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -41,7 +41,7 @@ record Candidacy(RaftServer.Division division, Object election, Object wrapper) 
         synchronized (election) {
             Object wrapper = read(WRAPPER, election);
             if (!Proxy.isProxyClass(wrapper.getClass())) {
-                var guarded = new Candidacy(division, election, wrapper);
+                var guarded = new Candidacy(division, configurations, election, wrapper);
                 Class<?>[] face = {WRAPPER.getType()};
                 write(WRAPPER, election, Proxy.newProxyInstance(ELECTION.getClassLoader(), face, guarded));
             }
@@ -60,6 +60,7 @@ record Candidacy(RaftServer.Division division, Object election, Object wrapper) 
                 if (!(boolean) IS_RUNNING.invoke(election)) {
                     throw new IllegalStateException("this election is over");
                 }
+                configurations.check();
                 return method.invoke(wrapper, arguments);
             }
         } catch (InvocationTargetException e) {

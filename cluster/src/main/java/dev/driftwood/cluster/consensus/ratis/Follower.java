@@ -9,6 +9,7 @@ import dev.driftwood.cluster.map.GroupId;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -18,17 +19,17 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /** A leader's record of one peer, and four things that Ratis 3.3.0 forgets to write in it. */
-record Follower(RaftServer.Division division, LeaderState leader, LogAppender appender, Cadence cadence) {
+record Follower(RaftServer.Division division, LeaderState leader, LogAppender appender, Cadence cadence, AtomicInteger furthestPage) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
 
     /** Ratis's own appender, which runs when its {@link Cadence} says. */
     static Follower of(RaftServer.Division division, LeaderState leader, FollowerInfo info, Cadence.Spare spare) {
         var cadence = new CompletableFuture<Cadence>();
         LogAppender appender = LogAppender.newLogAppenderDefault(
-                division, new PausingLeader(leader, () -> cadence.resultNow().pause()), info);
+                division, new PausingLeader(leader, division.getInfo().getCurrentTerm(), () -> cadence.resultNow().pause()), info);
         cadence.complete(new Cadence(appender, spare));
         Hush.replaceSignal(appender, cadence.resultNow());
-        return new Follower(division, leader, appender, cadence.resultNow());
+        return new Follower(division, leader, appender, cadence.resultNow(), new AtomicInteger(-1));
     }
 
     FollowerInfo info() {
@@ -84,6 +85,20 @@ record Follower(RaftServer.Division division, LeaderState leader, LogAppender ap
 
     void answered() {
         info().updateLastRpcResponseTime();
+    }
+
+    /** A newcomer that only takes the same pages again makes no progress, and must not keep its change of members open. */
+    void tookPage(int number) {
+        if (furthestPage.getAndAccumulate(number, Math::max) < number || isMember()) {
+            answered();
+        }
+    }
+
+    /** Ratis gives up on a silent newcomer only when it has nothing else to do, which in a busy group is never. */
+    void checkProgressOfNewcomer() {
+        if (leader.isFollowerBootstrapping(info()) && !isMember()) {
+            leader.onFollowerSuccessAppendEntries(info());
+        }
     }
 
     /**

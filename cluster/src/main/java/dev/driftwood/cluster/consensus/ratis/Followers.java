@@ -59,6 +59,10 @@ final class Followers {
         return Optional.ofNullable(followers.get(node)).filter(follower -> !follower.dismissIfGone());
     }
 
+    void checkProgressOfNewcomers() {
+        followers.values().forEach(Follower::checkProgressOfNewcomer);
+    }
+
     void noteDisk(NodeId node, DiskLevel level) {
         var _ = level == DiskLevel.ROOMY ? disks.remove(node) : disks.put(node, level);
     }

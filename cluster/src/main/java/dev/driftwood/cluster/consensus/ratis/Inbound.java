@@ -34,20 +34,21 @@ import org.apache.ratis.util.ProtoUtils;
 /**
  * The gate through which peers reach a replica.
  *
- * <p>Why this is safe: it only ever delays or drops messages, which Raft tolerates, or passes on what a leader has said
+ * <p>Why this is safe: it delays or drops messages, which Raft tolerates, or passes on what a leader has said
  * by another route. It lets one message through at a time. Ratis checks a leader's term under its lock but appends
  * outside it, so a vote for the next leader could otherwise slip in between, and be judged against a log that lacks an
- * entry which is then acknowledged to the old one. {@link Voter} argues for the one message that is altered.
+ * entry which is then acknowledged to the old one. {@link Voter} and {@link Appends} argue for the messages that are
+ * altered.
  */
 final class Inbound {
-    private static final Duration CLOSED_POLL = Duration.ofSeconds(1);
-
     private final ReplicaHost host;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Segments segments;
     private final Standing standing;
     private final Voter voter;
+    private final Configurations configurations;
+    private final Appends appends;
     private final ReentrantLock gate = new ReentrantLock();
     private final AtomicReference<CompletableFuture<Void>> nextAppend =
             new AtomicReference<>(new CompletableFuture<>());
@@ -58,13 +59,15 @@ final class Inbound {
         T run() throws IOException, Refused;
     }
 
-    Inbound(ReplicaHost host, RaftServer.Division division, Segments segments, Standing standing) {
+    Inbound(ReplicaHost host, RaftServer.Division division, Segments segments, Standing standing, Configurations configurations) {
         this.host = host;
         this.server = division.getRaftServer();
         this.division = division;
         this.segments = segments;
         this.standing = standing;
         this.voter = new Voter(division, standing);
+        this.configurations = configurations;
+        this.appends = new Appends(division, configurations, voter);
     }
 
     Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
@@ -153,8 +156,7 @@ final class Inbound {
             throw new Refused("the disk is full");
         }
         AppendEntriesReplyProto reply = alone(() -> {
-            AppendEntriesReplyProto appended =
-                    hasEntries ? unlessRatisCloses(server.appendEntriesAsync(request)) : server.appendEntries(request);
+            AppendEntriesReplyProto appended = appends.deliver(request);
             segments.syncCut();
             if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
                 // Its leader may now leave it alone for a while, and an election would cost more than it has.
@@ -175,36 +177,6 @@ final class Inbound {
         return reply;
     }
 
-    /**
-     * Ratis ignores a failure to cut its log short, trips over the next entry, closes itself and never replies. Letting go
-     * of the gate lets the replica be opened again from its files, or be discarded if they are damaged.
-     */
-    private AppendEntriesReplyProto unlessRatisCloses(CompletableFuture<AppendEntriesReplyProto> reply)
-            throws IOException, Refused {
-        boolean interrupted = false;
-        try {
-            while (!reply.isDone()) {
-                if (!division.getInfo().isAlive()) {
-                    throw new Refused("this replica closed while it was appending");
-                }
-                try {
-                    Alarms.await(reply, Deadline.after(CLOSED_POLL));
-                } catch (InterruptedException _) {
-                    // The gate must stay shut for as long as Ratis is appending.
-                    interrupted = true;
-                }
-            }
-        } finally {
-            if (interrupted) {
-                Thread.currentThread().interrupt();
-            }
-        }
-        if (reply.isCompletedExceptionally()) {
-            throw new IOException(reply.exceptionNow());
-        }
-        return reply.resultNow();
-    }
-
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws Refused {
         LogPosition candidate = RatisTerms.position(request.getCandidateLastEntry());
         if (!standing.maySupport(candidate)) {
@@ -214,6 +186,7 @@ final class Inbound {
             if (voter.hasVotedInTermOf(request)) {
                 throw new Refused("this replica has voted in that term");
             }
+            configurations.check();
             host.reserve().keepRoomForVotes();
             RequestVoteRequestProto admitted = voter.admit(request);
             wakeFor(RaftPeerId.valueOf(admitted.getServerRequest().getRequestorId()));

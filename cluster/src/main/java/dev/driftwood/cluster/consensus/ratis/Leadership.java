@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -37,6 +38,7 @@ public final class Leadership {
     private static final Logger log = LoggerFactory.getLogger(Leadership.class);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofMillis(800);
     private static final Duration APPLYING_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PROGRESS_POLL = Duration.ofSeconds(1);
 
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
@@ -127,7 +129,10 @@ public final class Leadership {
         return new OutcomeUnknown("the leader of " + group + " lost its place before a majority answered");
     }
 
-    /** Changes the members, unless they are no longer those of {@code from}. It waits for a newcomer to get the log. */
+    /**
+     * Changes the members, unless they are no longer those of {@code from}. It waits for a newcomer to get the log,
+     * and fails if that makes no progress.
+     */
     public boolean reconfigure(Roster from, Set<NodeId> voters, Set<NodeId> listeners) {
         var change = SetConfigurationRequest.Arguments.newBuilder()
                 .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
@@ -137,7 +142,14 @@ public final class Leadership {
                 .setListenersInNewConf(RatisTerms.peers(listeners, LISTENER))
                 .build();
         var request = new SetConfigurationRequest(client, server.getId(), groupId, calls.incrementAndGet(), change);
-        return succeeds("change the members", () -> server.setConfigurationAsync(request))
+        var failure = failureOf(() -> server.setConfigurationAsync(request));
+        while (!Alarms.awaitUntil(failure::isDone, () -> failure, Deadline.after(PROGRESS_POLL))) {
+            if (Thread.currentThread().isInterrupted()) {
+                return false;
+            }
+            followers.checkProgressOfNewcomers();
+        }
+        return succeeded("change the members", failure)
                 && applier.awaitApplied(division.getRaftConf().getLogEntryIndex(), Deadline.after(APPLYING_TIMEOUT));
     }
 
@@ -150,7 +162,7 @@ public final class Leadership {
                 calls.incrementAndGet(),
                 RatisTerms.peerId(successor),
                 HAND_OVER_TIMEOUT.toMillis());
-        if (succeeds("hand over", () -> server.transferLeadershipAsync(request))) {
+        if (succeeded("hand over", failureOf(() -> server.transferLeadershipAsync(request)))) {
             return true;
         }
         HandOvers.abandon(division);
@@ -162,8 +174,8 @@ public final class Leadership {
         CompletableFuture<RaftClientReply> submit() throws IOException;
     }
 
-    private boolean succeeds(String what, Submission submission) {
-        Optional<String> failure = failureOf(submission).join();
+    private boolean succeeded(String what, CompletableFuture<Optional<String>> submitted) {
+        Optional<String> failure = submitted.join();
         failure.ifPresent(why -> log.info("{} could not {}: {}", group, what, why));
         return failure.isEmpty();
     }

@@ -1,5 +1,10 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import static dev.driftwood.cluster.consensus.ratis.Internals.call;
+import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
+import static dev.driftwood.cluster.consensus.ratis.Internals.method;
+
+import java.lang.reflect.Method;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -9,8 +14,11 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 
-/** A leader as its appender sees it: the real one, but for a pause after each of the appender's turns. */
-record PausingLeader(LeaderState leader, Runnable pause) implements LeaderState {
+/** A leader as its appender sees it: the real one, but for a pause after each turn, and for its respect for any later term. */
+record PausingLeader(LeaderState leader, long term, Runnable pause) implements LeaderState {
+    private static final Method STEP_DOWN =
+            method(inner("LeaderStateImpl"), "submitStepDownEvent", long.class, StepDownReason.class);
+
     /** Ratis ends every turn with this, and would only note a follower that is slow. */
     @Override
     public void checkHealth(FollowerInfo follower) {
@@ -28,9 +36,13 @@ record PausingLeader(LeaderState leader, Runnable pause) implements LeaderState 
         return leader.newAppendEntriesRequestProto(follower, entries, previous, callId);
     }
 
+    /** Ratis ignores the term of a newcomer, which then refuses it for ever. */
     @Override
-    public boolean onFollowerTerm(FollowerInfo follower, long term) {
-        return leader.onFollowerTerm(follower, term);
+    public boolean onFollowerTerm(FollowerInfo follower, long followersTerm) {
+        if (followersTerm > term) {
+            call(STEP_DOWN, leader, followersTerm, StepDownReason.HIGHER_TERM);
+        }
+        return followersTerm > term;
     }
 
     @Override

@@ -49,10 +49,12 @@ public final class Raft implements AutoCloseable {
 
     private final State state;
     private final Applier applier;
+    private final ForkDetector forks;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final DivisionInfo info;
     private final Standing standing;
+    private final Configurations configurations;
     private final Inbound inbound;
     private final Leadership leadership;
 
@@ -78,7 +80,8 @@ public final class Raft implements AutoCloseable {
         folder.prepare(state.applied().getConfiguration());
         var segments = new Segments(folder);
         var votes = new VoteFile(folder.voteFile(), host.witnesses()::reportSoon);
-        applier = new Applier(host, state, segments, votes, onApplied);
+        forks = new ForkDetector(state);
+        applier = new Applier(host, state, segments, votes, forks, onApplied);
         var followers = new Followers(host, state);
         var outbound = new Outbound(host, state, followers);
         server = RaftServer.newBuilder()
@@ -105,7 +108,8 @@ public final class Raft implements AutoCloseable {
         }
         info = division.getInfo();
         standing = new Standing(host, division, state, folder, votes, applier, predecessor);
-        inbound = new Inbound(host, division, segments, standing);
+        configurations = new Configurations(division, state);
+        inbound = new Inbound(host, division, segments, standing, configurations);
         leadership = new Leadership(folder.group(), division, applier, followers);
         outbound.speakFor(standing);
     }
@@ -162,7 +166,7 @@ public final class Raft implements AutoCloseable {
 
     /** The sets of voters that must each give a majority: two during a change, and none before any are known. */
     public List<Set<NodeId>> electorates() {
-        RaftConfiguration latest = division.getRaftConf();
+        RaftConfiguration latest = configurations.latest();
         return Stream.of(latest.getCurrentPeers(), latest.getPreviousPeers())
                 .filter(peers -> !peers.isEmpty())
                 .map(RatisTerms::nodes)
@@ -194,6 +198,9 @@ public final class Raft implements AutoCloseable {
     }
 
     public Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
+        if (request.getKind() == Envelope.Kind.APPEND) {
+            forks.hear(sender, request.getApplied(), request.getHistory());
+        }
         return inbound.receive(sender, request);
     }
 

@@ -11,6 +11,7 @@ import dev.driftwood.cluster.transport.CallFailed;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * takes up the disk, every block is checked as it is read, and one page is in memory at a time.
  */
 record SnapshotSender(
-        ReplicaHost host, State state, Standing standing, NodeId peer, long leaderTerm, Runnable onAnswer) {
+        ReplicaHost host, State state, Standing standing, NodeId peer, long leaderTerm, IntConsumer onPageTaken) {
     private static final Logger log = LoggerFactory.getLogger(SnapshotSender.class);
     private static final int PAGE_BYTES = 512 << 10;
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(20);
@@ -40,6 +41,7 @@ record SnapshotSender(
         if (isFinal(receipt)) {
             return receipt;
         }
+        page.setOpening(receipt.getOpening());
         try (State.Export export = state.export()) {
             if (export.applied().getIndex() < 0
                     || State.rosterOf(export.applied()).voters().equals(Set.of(peer))) {
@@ -69,7 +71,7 @@ record SnapshotSender(
         page.setLastTerm(end.term()).setLastIndex(end.index());
         SnapshotReceipt receipt =
                 host.transport().call(peer, Raft.SNAPSHOT, page.build(), Deadline.after(PAGE_TIMEOUT));
-        onAnswer.run();
+        onPageTaken.accept(page.getNumber());
         return receipt;
     }
 }

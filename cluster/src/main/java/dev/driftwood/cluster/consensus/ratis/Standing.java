@@ -72,17 +72,22 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        return Candidacy.guard(division);
+        return Candidacy.guard(division, new Configurations(division, state));
     }
 
     /** Notes that it is about to tell the leader of {@code term} that it has synced the entries up to {@code index}. */
     void acknowledge(long term, long index) {
-        acknowledged = new LogPosition(term, index);
+        var position = new LogPosition(term, index);
+        // A late copy of an earlier append takes nothing back.
+        if (acknowledged.isBefore(position)) {
+            acknowledged = position;
+        }
         host.witnesses().reportSoon();
     }
 
     Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {
         checkAllIsSaved();
+        Applied applied = state.applied();
         return Envelope.newBuilder()
                 .setKind(kind)
                 .setBody(RatisTerms.bytes(message))
@@ -90,6 +95,8 @@ final class Standing {
                 .setCounter(host.witnesses().counter())
                 .setDisk(host.reserve().level())
                 .setLacksState(lacksState())
+                .setApplied(applied.getIndex())
+                .setHistory(applied.getHistory())
                 .build();
     }
 

@@ -47,8 +47,8 @@ record Voter(RaftServer.Division division, Standing standing) {
                 .build();
     }
 
-    /** A candidate asks only those whom its log names as voters. The method that changes a role is not public. */
-    private void stopListening() {
+    /** Call it when a peer's log names this replica as a voter. The method that changes a role is not public. */
+    void stopListening() {
         synchronized (division) {
             if (division.getInfo().isListener()) {
                 call(SET_ROLE, division, RaftPeerRole.FOLLOWER, "asked to vote");

@@ -11,12 +11,14 @@ import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last. */
 final class SnapshotReceiver implements AutoCloseable {
     private final ReplicaHost host;
     private final ReplicaFolder folder;
+    private final long opening = ThreadLocalRandom.current().nextLong();
     private @Nullable State incoming;
     private long transfer;
     private int lastPage;
@@ -28,10 +30,18 @@ final class SnapshotReceiver implements AutoCloseable {
         this.folder = folder;
     }
 
+    /** What each page must carry. A page says where the leader's log ends, which must cover all that was promised here. */
+    long opening() {
+        return opening;
+    }
+
     /** Returns whether the state is now whole and synced. It then takes no more pages, so that it stays so. */
     synchronized boolean add(SnapshotPage page) throws Refused, IOException, NotApplied {
         if (closed || complete || host.reserve().isFull()) {
             throw new Refused("this replica cannot take a snapshot now");
+        }
+        if (page.getOpening() != opening) {
+            throw new Refused("that page is from before this replica was opened");
         }
         if (page.getNumber() == 1) {
             discard();

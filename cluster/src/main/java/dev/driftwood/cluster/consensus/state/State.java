@@ -139,7 +139,7 @@ public final class State implements AutoCloseable {
     public List<Reply> apply(long term, long index, List<Command> commands, Machines machines) {
         var next = new Mark(
                 group,
-                applied().toBuilder().setTerm(term).setIndex(index).build(),
+                applied().toBuilder().setTerm(term).setIndex(index).setHistory(History.after(applied(), term, commands.stream().map(Command::getBody).toList())).build(),
                 context().roster());
         var replies = new ArrayList<Reply>(commands.size());
         try (var pending = new PendingWrites(db)) {
@@ -225,6 +225,7 @@ public final class State implements AutoCloseable {
                 .setFamily(applied().getFamily())
                 .setTerm(term)
                 .setIndex(index)
+                .setHistory(History.after(applied(), term, List.of(configuration)))
                 .setConfiguration(configuration)
                 .setRosterIndex(roster.index())
                 .addAllVoters(print(roster.voters()))

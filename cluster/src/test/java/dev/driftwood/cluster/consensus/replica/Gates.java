@@ -9,7 +9,14 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import dev.driftwood.cluster.consensus.wire.Applied;
+import dev.driftwood.cluster.consensus.wire.Progress;
 import org.apache.ratis.server.RaftServer;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -48,6 +55,41 @@ public final class Gates {
 
     public static boolean handOver(Replica leader, NodeId successor) {
         return ((LocalReplica) leader).handOver(successor);
+    }
+
+    /** The sets of voters that the replica would ask for votes. */
+    public static List<Set<NodeId>> electorates(Replica replica) {
+        return ((LocalReplica) replica).raft().electorates();
+    }
+
+    public static Progress progress(Replica replica) {
+        return ((LocalReplica) replica).raft().progress();
+    }
+
+    public static Applied applied(Replica replica) {
+        return ((LocalReplica) replica).applied();
+    }
+
+    /** Returns what the task does, having run it while no message was passing. */
+    public static <T> T betweenMessages(Replica replica, Supplier<T> task) {
+        var result = new ArrayList<T>();
+        ((LocalReplica) replica).raft().shutOutPeersIf(() -> !result.add(task.get()));
+        return result.getFirst();
+    }
+
+    /** Has the log begin after the state, so that a newcomer needs a snapshot. */
+    public static void compact(Replica replica) throws NotApplied {
+        var local = (LocalReplica) replica;
+        Applied flushed = local.state().flush();
+        local.raft().compact(flushed, flushed.getIndex());
+    }
+
+    /** Leaves a stopped node's folder as if it had stood in that term, and nobody had heard. */
+    public static void raiseTerm(Path folder, long term) throws IOException {
+        try (var files = Files.walk(folder)) {
+            Path vote = files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
+            Files.writeString(vote, "term=" + term + "\nvotedFor=\n");
+        }
     }
 
     /** The monitor under which Ratis changes the replica's term, vote and role. */
