@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.ratis.Votes;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.SnapshotReceipt;
@@ -91,7 +92,7 @@ class NewcomersTest {
         cluster.runUntil(() -> c.replica().isEmpty());
         long later = a.replica().orElseThrow().term() + 5;
         c.stop();
-        Gates.raiseTerm(c.shardFolder(), later);
+        Votes.raiseTerm(c.shardFolder(), later);
         c.start();
 
         cluster.want(a, b, c);

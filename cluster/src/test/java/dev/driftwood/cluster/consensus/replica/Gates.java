@@ -84,14 +84,6 @@ public final class Gates {
         local.raft().compact(flushed, flushed.getIndex());
     }
 
-    /** Leaves a stopped node's folder as if it had stood in that term, and nobody had heard. */
-    public static void raiseTerm(Path folder, long term) throws IOException {
-        try (var files = Files.walk(folder)) {
-            Path vote = files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
-            Files.writeString(vote, "term=" + term + "\nvotedFor=\n");
-        }
-    }
-
     /** The monitor under which Ratis changes the replica's term, vote and role. */
     public static RaftServer.Division serverOf(Replica replica) throws ReflectiveOperationException {
         Field division = Raft.class.getDeclaredField("division");

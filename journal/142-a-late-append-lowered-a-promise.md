@@ -1,0 +1,21 @@
+# A late append lowered what a replica told its witnesses
+
+## How it showed
+
+It was found by reading. After a late copy of an old append, a replica told its witnesses that it had acknowledged less than it had. An older disk could then have passed.
+
+## Cause
+
+`Standing` kept the position of whichever append came last.
+
+## Fix
+
+It keeps the greater position.
+
+## Test
+
+`LateMessagesTest.aLateCopyOfAnAppendTakesBackNeitherAMoveNorAnAcknowledgement`. On a3979d73's classes the position fell from 9 to 3.
+
+## Cost
+
+None.

@@ -1,0 +1,22 @@
+# Replicas that had forked went unnoticed
+
+## How it showed
+
+After an old disk had forgotten a vote, one term had two leaders. The holders gave different answers for good, while the cluster said that it was settled.
+
+## Cause
+
+Raft compares only the terms and indices of entries.
+
+## Fix
+
+Each state keeps a digest of all that it has applied, and a leader's appends carry its own. `ForkDetector` compares the two when the follower reaches that index, and stops the
+node if they differ. Discarding the follower's replica instead would have destroyed the only copy of some confirmed writes.
+
+## Test
+
+`ForkedReplicasTest` gives one follower another entry under the same term and index, and expects status 70. It was seen to fail on a3979d73's classes.
+
+## Cost
+
+A CRC-32C of each entry at each replica, and a field more in the state and two in each message. A fork in a quiet shard's very last entry may be noticed only with the next entry.
