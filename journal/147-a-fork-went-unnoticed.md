@@ -15,7 +15,8 @@ node if they differ. Discarding the follower's replica instead would have destro
 
 ## Test
 
-`ForkedReplicasTest` gives one follower another entry under the same term and index, and expects status 70. It was seen to fail on a3979d73's classes.
+`ForkedReplicasTest` gives one follower another entry under the same term and index, and expects status 70. It was seen to fail on a3979d73's classes. It also failed once with the first form of the
+fix. That kept only the earliest digest that the follower had yet to reach, so by reading a follower that was slow to apply missed the last. Now it keeps both.
 
 ## Cost
 

@@ -43,6 +43,9 @@ class ForkedReplicasTest {
     public static void main(String[] arguments) throws Exception {
         try (var cluster = new TestCluster(Path.of(arguments[0]), 3)) {
             cluster.settle();
+            // From here on it is sent entries, and not the leader's state.
+            cluster.node(0).append("first");
+            cluster.runUntil(() -> cluster.node(1).localItems().contains("first"));
             cluster.node(1).tap(Raft.MESSAGE, (request, caller, real) -> {
                 String altered = request.getBody().toString(ISO_8859_1).replace("the one", "another");
                 return real.handle(request.toBuilder().setBody(ByteString.copyFrom(altered, ISO_8859_1)).build(), caller);

@@ -4,7 +4,8 @@ import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.identity.NodeId;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Stops the node if its replica has applied other entries than a leader has. Raft compares only terms and indices, so
@@ -16,34 +17,33 @@ import org.jspecify.annotations.Nullable;
 final class ForkDetector {
     private final State state;
 
-    /** Kept until the state reaches it. A follower of a busy leader would never catch up with the latest. */
-    private @Nullable Claim awaited;
+    /** The earliest, since the follower of a busy leader may never reach the latest, and the latest, after which none may come. */
+    private final NavigableMap<Long, Claim> awaited = new TreeMap<>();
 
-    private record Claim(NodeId leader, long index, long history) {}
+    private record Claim(NodeId leader, long history) {}
 
     ForkDetector(State state) {
         this.state = state;
     }
 
     synchronized void hear(NodeId leader, long index, long history) {
-        if (awaited == null || index < awaited.index) {
-            awaited = new Claim(leader, index, history);
-        }
+        awaited.put(index, new Claim(leader, history));
         compare();
+        if (awaited.size() > 2) {
+            awaited.remove(awaited.higherKey(awaited.firstKey()));
+        }
     }
 
     /** Call it after each entry. */
     synchronized void compare() {
         Applied own = state.applied();
-        if (awaited == null || own.getIndex() < awaited.index) {
-            return;
-        }
-        if (own.getIndex() == awaited.index && own.getHistory() != awaited.history) {
+        Claim claim = awaited.get(own.getIndex());
+        if (claim != null && claim.history != own.getHistory()) {
             throw Fatal.stop(
                     "%s has forked: up to entry %d, this node and %s have applied different entries. See docs/operations.md"
-                            .formatted(state.context().group(), own.getIndex(), awaited.leader),
+                            .formatted(state.context().group(), own.getIndex(), claim.leader),
                     null);
         }
-        awaited = null;
+        awaited.headMap(own.getIndex(), true).clear();
     }
 }
