@@ -48,7 +48,11 @@ class ForkedReplicasTest {
             cluster.runUntil(() -> cluster.node(1).localItems().contains("first"));
             cluster.node(1).tap(Raft.MESSAGE, (request, caller, real) -> {
                 String altered = request.getBody().toString(ISO_8859_1).replace("the one", "another");
-                return real.handle(request.toBuilder().setBody(ByteString.copyFrom(altered, ISO_8859_1)).build(), caller);
+                return real.handle(
+                        request.toBuilder()
+                                .setBody(ByteString.copyFrom(altered, ISO_8859_1))
+                                .build(),
+                        caller);
             });
             cluster.node(0).append("the one");
             cluster.node(0).append("the same on all");

@@ -12,8 +12,8 @@ import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
-import dev.driftwood.cluster.transport.CallFailed.Refused;
 import dev.driftwood.cluster.consensus.wire.SnapshotReceipt;
+import dev.driftwood.cluster.transport.CallFailed.Refused;
 import dev.driftwood.cluster.transport.Tap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ class LateMessagesTest {
         cluster.spreadShardsOverFourNodes();
         cluster.settle();
         a.append("first");
-        cluster.runUntil(() -> b.localItems().contains("first") && leaving.localItems().contains("first"));
+        cluster.runUntil(
+                () -> b.localItems().contains("first") && leaving.localItems().contains("first"));
     }
 
     @AfterEach
@@ -62,7 +63,9 @@ class LateMessagesTest {
         var cut = new AtomicBoolean(true);
         for (Node node : List.of(a, b, leaving, newcomer)) {
             node.tap(Raft.MESSAGE, (request, caller, real) -> {
-                if (cut.get() && isOfTheShard(request) && (node.equals(a) || caller.node().equals(a.id()))) {
+                if (cut.get()
+                        && isOfTheShard(request)
+                        && (node.equals(a) || caller.node().equals(a.id()))) {
                     throw new Refused("cut");
                 }
                 return real.handle(request, caller);
@@ -88,7 +91,8 @@ class LateMessagesTest {
             // A busy leader is slow to tell of commits, and only what is known to be committed is safe from a copy.
             var append = AppendEntriesRequestProto.parseFrom(request.getBody().toByteArray());
             var untold = request.toBuilder()
-                    .setBody(ByteString.copyFrom(append.toBuilder().setLeaderCommit(-1).build().toByteArray()))
+                    .setBody(ByteString.copyFrom(
+                            append.toBuilder().setLeaderCommit(-1).build().toByteArray()))
                     .build();
             if (append.getEntriesCount() > 0) {
                 late.complete(() -> real.handle(untold, caller));
@@ -103,7 +107,9 @@ class LateMessagesTest {
 
         late.get(PATIENCE.toSeconds(), TimeUnit.SECONDS).call();
 
-        assertThat(List.of(Gates.electorates(replicaOf(b)), Gates.progress(replicaOf(b)).getAcknowledged()))
+        assertThat(List.of(
+                        Gates.electorates(replicaOf(b)),
+                        Gates.progress(replicaOf(b)).getAcknowledged()))
                 .containsExactly(List.of(Set.of(a.id(), b.id(), newcomer.id())), end);
     }
 
@@ -132,7 +138,9 @@ class LateMessagesTest {
             return real.handle(page, caller);
         });
 
-        assertThat(answer.get(PATIENCE.toSeconds(), TimeUnit.SECONDS)).asString().contains("before this replica was opened");
+        assertThat(answer.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .asString()
+                .contains("before this replica was opened");
         cluster.runUntil(() -> b.localItems().size() == 2);
     }
 

@@ -71,7 +71,9 @@ class NewcomersTest {
             }
             // The request is delivered by a thread that has the monitor which the timer is waiting for.
             synchronized (server) {
-                await().atMost(PATIENCE).until(() -> timerIsBlockedOn(server) || !server.getInfo().isListener());
+                await().atMost(PATIENCE)
+                        .until(() ->
+                                timerIsBlockedOn(server) || !server.getInfo().isListener());
                 raced.complete(null);
                 return real.handle(request, caller);
             }

@@ -85,7 +85,8 @@ class RandomFaultsTest {
         var some = new ArrayList<>(nodes);
         Collections.shuffle(some, random);
         Node leader = nodes.stream().filter(Node::leads).findAny().orElse(some.getFirst());
-        if (number >= FAULTS / 2 && leader.replica().filter(parent -> parent.splits().isEmpty()).isPresent()) {
+        if (number >= FAULTS / 2
+                && leader.replica().filter(parent -> parent.splits().isEmpty()).isPresent()) {
             trySplit(leader);
         }
         switch (random.nextInt(8)) {

@@ -4,8 +4,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.transport.Tap;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.ratis.BatchingPolicy;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
@@ -23,7 +21,9 @@ import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Secret;
+import dev.driftwood.cluster.transport.Tap;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

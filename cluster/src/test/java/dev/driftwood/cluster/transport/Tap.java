@@ -16,7 +16,8 @@ public interface Tap<Q, R> {
 
     /** The call need not be served yet. It must have no attachments. */
     @SuppressWarnings("unchecked")
-    static <Q extends MessageLite, R extends MessageLite> void install(Transport transport, Rpc<Q, R> rpc, Tap<Q, R> tap) {
+    static <Q extends MessageLite, R extends MessageLite> void install(
+            Transport transport, Rpc<Q, R> rpc, Tap<Q, R> tap) {
         try {
             Object services = field(Transport.class).get(transport);
             var real = (Map<String, Service<Q, R>>) field(Services.class).get(services);
@@ -42,8 +43,10 @@ public interface Tap<Q, R> {
         }
     }
 
-    private static <Q extends MessageLite, R extends MessageLite> Service<Q, R> tapped(Service<Q, R> real, Tap<Q, R> tap) {
-        Handler<Q, R> node = (request, caller) -> real.handler().handle(Parcel.of(request), caller).message();
+    private static <Q extends MessageLite, R extends MessageLite> Service<Q, R> tapped(
+            Service<Q, R> real, Tap<Q, R> tap) {
+        Handler<Q, R> node = (request, caller) ->
+                real.handler().handle(Parcel.of(request), caller).message();
         return new Service<>(real.rpc(), (request, caller) -> Parcel.of(tap.handle(request.message(), caller, node)));
     }
 

@@ -37,7 +37,8 @@ record Appends(RaftServer.Division division, Configurations configurations, Vote
             return confirmHeld(request);
         }
         if (request.getEntriesList().stream().anyMatch(this::makesThisReplicaAVoter)) {
-            // Ratis would wait for a listener's timer to end while it holds the monitor that the timer may be waiting for.
+            // Ratis would wait for a listener's timer to end while it holds the monitor that the timer may be waiting
+            // for.
             voter.stopListening();
         }
         return request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex()
@@ -80,8 +81,8 @@ record Appends(RaftServer.Division division, Configurations configurations, Vote
 
     private AppendEntriesReplyProto replaceTail(AppendEntriesRequestProto request) throws IOException, Refused {
         // A leader or a candidate must give up first, and waits for threads that need the monitor while it does.
-        AppendEntriesReplyProto heard = deliver(
-                request.toBuilder().clearEntries().setLeaderCommit(-1).build());
+        AppendEntriesReplyProto heard =
+                deliver(request.toBuilder().clearEntries().setLeaderCommit(-1).build());
         if (heard.getResult() != AppendResult.SUCCESS) {
             return heard;
         }

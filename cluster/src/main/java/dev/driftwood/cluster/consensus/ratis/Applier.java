@@ -89,7 +89,13 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    Applier(ReplicaHost host, State state, Segments segments, VoteFile votes, ForkDetector forks, Runnable afterEachEntry) {
+    Applier(
+            ReplicaHost host,
+            State state,
+            Segments segments,
+            VoteFile votes,
+            ForkDetector forks,
+            Runnable afterEachEntry) {
         this.host = host;
         this.state = state;
         this.segments = segments;

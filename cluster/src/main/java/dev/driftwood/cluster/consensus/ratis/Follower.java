@@ -19,14 +19,24 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /** A leader's record of one peer, and four things that Ratis 3.3.0 forgets to write in it. */
-record Follower(RaftServer.Division division, LeaderState leader, LogAppender appender, Cadence cadence, AtomicInteger furthestPage) {
+record Follower(
+        RaftServer.Division division,
+        LeaderState leader,
+        LogAppender appender,
+        Cadence cadence,
+        AtomicInteger furthestPage) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
 
     /** Ratis's own appender, which runs when its {@link Cadence} says. */
     static Follower of(RaftServer.Division division, LeaderState leader, FollowerInfo info, Cadence.Spare spare) {
         var cadence = new CompletableFuture<Cadence>();
         LogAppender appender = LogAppender.newLogAppenderDefault(
-                division, new PausingLeader(leader, division.getInfo().getCurrentTerm(), () -> cadence.resultNow().pause()), info);
+                division,
+                new PausingLeader(
+                        leader,
+                        division.getInfo().getCurrentTerm(),
+                        () -> cadence.resultNow().pause()),
+                info);
         cadence.complete(new Cadence(appender, spare));
         Hush.replaceSignal(appender, cadence.resultNow());
         return new Follower(division, leader, appender, cadence.resultNow(), new AtomicInteger(-1));

@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.consensus.ratis;
 
-import dev.driftwood.cluster.Alarms;
-import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
@@ -59,7 +57,12 @@ final class Inbound {
         T run() throws IOException, Refused;
     }
 
-    Inbound(ReplicaHost host, RaftServer.Division division, Segments segments, Standing standing, Configurations configurations) {
+    Inbound(
+            ReplicaHost host,
+            RaftServer.Division division,
+            Segments segments,
+            Standing standing,
+            Configurations configurations) {
         this.host = host;
         this.server = division.getRaftServer();
         this.division = division;

@@ -77,7 +77,9 @@ public record PeerService(
         }
         var entry = new LogPosition(page.getTerm(), page.getIndex());
         if (page.getNumber() == 0) {
-            return receipt.setHolds(raft.holds(entry)).setOpening(replica.snapshots().opening()).build();
+            return receipt.setHolds(raft.holds(entry))
+                    .setOpening(replica.snapshots().opening())
+                    .build();
         }
         var leadersEnd = new LogPosition(page.getLastTerm(), page.getLastIndex());
         try {

@@ -139,7 +139,14 @@ public final class State implements AutoCloseable {
     public List<Reply> apply(long term, long index, List<Command> commands, Machines machines) {
         var next = new Mark(
                 group,
-                applied().toBuilder().setTerm(term).setIndex(index).setHistory(History.after(applied(), term, commands.stream().map(Command::getBody).toList())).build(),
+                applied().toBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setHistory(History.after(
+                                applied(),
+                                term,
+                                commands.stream().map(Command::getBody).toList()))
+                        .build(),
                 context().roster());
         var replies = new ArrayList<Reply>(commands.size());
         try (var pending = new PendingWrites(db)) {

@@ -12,7 +12,8 @@ public final class Votes {
     /** Leaves the replica's folder as if it had stood in that term, and nobody had heard. */
     public static void raiseTerm(Path folder, long term) throws IOException {
         try (var files = Files.walk(folder)) {
-            Path vote = files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
+            Path vote =
+                    files.filter(file -> file.endsWith("raft-meta")).findAny().orElseThrow();
             new VoteFile(vote, () -> {}).persist(RaftStorageMetadata.valueOf(term, null));
         }
     }
