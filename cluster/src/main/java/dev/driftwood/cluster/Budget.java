@@ -1,5 +1,10 @@
 package dev.driftwood.cluster;
 
+import java.util.function.BiPredicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Set;
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Optional;
@@ -11,49 +16,74 @@ import org.jspecify.annotations.Nullable;
 /**
  * A number of bytes that a queue, cache or buffer pool may hold. Take from it before allocating, and close the lease
  * when the memory is free. Waiters are served in order, so small requests cannot starve a large one. Thread-safe.
+ *
+ * <p>A budget for clients has two more rules, because a client decides how long its bytes are held. Strangers together get
+ * only a part of it. And when it has no room, it evicts the {@link Borrower}s that make no progress, though never one with
+ * a key for the sake of a stranger.
  */
 public final class Budget {
     /** Amounts are rounded up to this, which lets an {@code int} count two tebibytes. */
     private static final int UNIT_BYTES = 1024;
+
+    /** How often a waiter looks for borrowers that have become overdue. */
+    private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
 
     private final String name;
     private final int capacityUnits;
     private final Semaphore freeUnits;
     private final @Nullable Budget whole;
 
+    /** The open leases that have a borrower. Null unless this budget is for clients. */
+    private final @Nullable Set<Lease> borrowed;
+
+    private @Nullable Budget strangers;
+
     public Budget(String name, long capacityBytes) {
-        this(name, capacityBytes, null);
+        this(name, capacityBytes, null, false);
     }
 
-    private Budget(String name, long capacityBytes, @Nullable Budget whole) {
+    private Budget(String name, long capacityBytes, @Nullable Budget whole, boolean isForClients) {
         this.name = name;
         this.whole = whole;
         this.capacityUnits = Math.toIntExact(Math.ceilDiv(capacityBytes, UNIT_BYTES));
         this.freeUnits = new Semaphore(capacityUnits, true);
+        this.borrowed = isForClients ? ConcurrentHashMap.newKeySet() : null;
+    }
+
+    /** A budget for clients, of which strangers may hold at most {@code strangersBytes}. */
+    public static Budget forClients(String name, long capacityBytes, long strangersBytes) {
+        return new Budget(name, capacityBytes, null, true).limitingStrangers(strangersBytes);
     }
 
     /** A limit on how much of this budget some of its users may hold together. It sets nothing aside for them. */
     public Budget part(String partName, long mostBytes) {
-        return new Budget(partName, mostBytes, this);
+        return new Budget(partName, mostBytes, this, borrowed != null);
+    }
+
+    /** A part of which strangers may hold at most {@code strangersBytes}. */
+    public Budget part(String partName, long mostBytes, long strangersBytes) {
+        return part(partName, mostBytes).limitingStrangers(strangersBytes);
+    }
+
+    private Budget limitingStrangers(long mostBytes) {
+        strangers = mostBytes < capacityBytes() ? part(name + " of strangers", mostBytes) : null;
+        return this;
     }
 
     /** Takes the bytes if they are free now, even ahead of waiters. Never blocks. */
     public Optional<Lease> tryTake(long bytes) {
-        return fits(bytes) && freeUnits.tryAcquire(units(bytes))
-                ? lease(bytes, from -> from.tryTake(bytes))
-                : Optional.empty();
+        return tryTake(bytes, currentBorrower());
+    }
+
+    /** Like {@link #tryTake(long)}, for a borrower whose thread this may not be. */
+    public Optional<Lease> tryTake(long bytes, @Nullable Borrower borrower) {
+        return take(bytes, borrower, (budget, units) -> budget.tryAcquire(units, borrower));
     }
 
     /** Waits for the bytes. Empty at the deadline or on an interrupt, and at once if they could never fit. */
     public Optional<Lease> take(long bytes, Deadline deadline) {
-        try {
-            if (fits(bytes) && freeUnits.tryAcquire(units(bytes), deadline.remainingNanos(), NANOSECONDS)) {
-                return lease(bytes, from -> from.take(bytes, deadline));
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        return Optional.empty();
+        Borrower borrower = currentBorrower();
+        return take(bytes, borrower, (budget, units) -> budget.acquire(units, borrower, deadline));
     }
 
     public String name() {
@@ -68,16 +98,86 @@ public final class Budget {
         return (long) (capacityUnits - freeUnits.availablePermits()) * UNIT_BYTES;
     }
 
-    /** For bytes that have been taken here. A part gives them back unless it also gets them from the whole. */
-    private Optional<Lease> lease(long bytes, Function<Budget, Optional<Lease>> take) {
-        if (whole == null) {
-            return Optional.of(new Lease(units(bytes), null));
+    public long bytesUsedByStrangers() {
+        return strangers == null ? 0 : strangers.usedBytes();
+    }
+
+    private @Nullable Borrower currentBorrower() {
+        return borrowed == null ? null : Borrower.current();
+    }
+
+    private Optional<Lease> take(long bytes, @Nullable Borrower borrower, BiPredicate<Budget, Integer> acquire) {
+        if (!fits(bytes)) {
+            return Optional.empty();
         }
-        Optional<Lease> ofWhole = take.apply(whole);
-        if (ofWhole.isEmpty()) {
-            freeUnits.release(units(bytes));
+        Budget from = strangers != null && borrower != null && borrower.isStranger() ? strangers : this;
+        return from.lease(Math.min(units(bytes), from.capacityUnits), borrower, acquire);
+    }
+
+    /** A part gives its units back unless it also gets them from the whole. */
+    private Optional<Lease> lease(int units, @Nullable Borrower borrower, BiPredicate<Budget, Integer> acquire) {
+        if (units > capacityUnits || !acquire.test(this, units)) {
+            return Optional.empty();
         }
-        return ofWhole.map(lease -> new Lease(units(bytes), lease));
+        Lease ofWhole = whole == null ? null : whole.lease(units, borrower, acquire).orElse(null);
+        if (whole != null && ofWhole == null) {
+            freeUnits.release(units);
+            return Optional.empty();
+        }
+        var lease = new Lease(units, ofWhole, borrower);
+        if (borrowed != null && borrower != null) {
+            borrowed.add(lease);
+        }
+        return Optional.of(lease);
+    }
+
+    private boolean tryAcquire(int units, @Nullable Borrower borrower) {
+        while (!freeUnits.tryAcquire(units)) {
+            if (!evictOneFor(borrower)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean acquire(int units, @Nullable Borrower borrower, Deadline deadline) {
+        try {
+            do {
+                for (boolean mayEvict = true; mayEvict && freeUnits.availablePermits() < units; ) {
+                    mayEvict = evictOneFor(borrower);
+                }
+                Deadline turn = borrowed == null ? deadline : deadline.atMost(EVICTION_INTERVAL);
+                if (freeUnits.tryAcquire(units, turn.remainingNanos(), NANOSECONDS)) {
+                    return true;
+                }
+            } while (!deadline.hasPassed());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return false;
+    }
+
+    /** Evicts the borrower that has wasted the most, in bytes times seconds. Returns false if none is overdue. */
+    private boolean evictOneFor(@Nullable Borrower taker) {
+        if (borrowed == null) {
+            return false;
+        }
+        boolean sparesKeys = taker != null && taker.isStranger();
+        Lease worst = null;
+        double mostWaste = 0;
+        for (Lease lease : borrowed) {
+            Borrower holder = Objects.requireNonNull(lease.borrower);
+            double waste = (double) holder.overdueNanos() * lease.units;
+            if (waste > mostWaste && !holder.equals(taker) && (!sparesKeys || holder.isStranger())) {
+                worst = lease;
+                mostWaste = waste;
+            }
+        }
+        if (worst != null) {
+            Objects.requireNonNull(worst.borrower).evict();
+            worst.close();
+        }
+        return worst != null;
     }
 
     private boolean fits(long bytes) {
@@ -92,15 +192,20 @@ public final class Budget {
     public final class Lease implements AutoCloseable {
         private final int units;
         private final @Nullable Lease ofWhole;
+        private final @Nullable Borrower borrower;
         private final AtomicBoolean closed = new AtomicBoolean();
 
-        private Lease(int units, @Nullable Lease ofWhole) {
+        private Lease(int units, @Nullable Lease ofWhole, @Nullable Borrower borrower) {
+            this.borrower = borrower;
             this.units = units;
             this.ofWhole = ofWhole;
         }
 
         @Override
         public void close() {
+            if (borrowed != null) {
+                borrowed.remove(this);
+            }
             if (closed.compareAndSet(false, true)) {
                 freeUnits.release(units);
                 if (ofWhole != null) {

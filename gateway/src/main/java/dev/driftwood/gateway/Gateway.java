@@ -78,11 +78,9 @@ public final class Gateway implements AutoCloseable {
         var keys = new Keys(node.store().catalog());
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
-        RequestAdmission objects = admission(new Budget("http_objects", 3 * quarter), node.admission(), meters);
-        // Anybody can ask for a public object or a rendition and then not read it, which must not shut out those with
-        // keys.
-        RequestAdmission open = admission(objects.budget().part("http_public", 2 * quarter), node.admission(), meters);
-        var s3 = new S3Api(node.store(), authenticator, objects, open, clock);
+        RequestAdmission objects = admission(Budget.forClients("http_objects", 3 * quarter, 2 * quarter), node.admission(), meters);
+        gauge("http_public", objects.budget()::bytesUsedByStrangers, meters);
+        var s3 = new S3Api(node.store(), authenticator, objects, clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions(), node.readiness(), clock);
         List<Endpoint> endpoints = Stream.of(
                         new InvocationEndpoints(node.functions().invocations(), node.functions()::countRefusal)
@@ -90,7 +88,7 @@ public final class Gateway implements AutoCloseable {
                         new RenditionEndpoints(
                                         node.functions().renditions(),
                                         authenticator,
-                                        open,
+objects,
                                         settings.renditionMaxAge(),
                                         clock)
                                 .endpoints(),
@@ -109,7 +107,7 @@ public final class Gateway implements AutoCloseable {
                         console.endpoints())
                 .flatMap(List::stream)
                 .toList();
-        var json = new JsonApi(endpoints, admission(new Budget("http_requests", quarter), node.admission(), meters));
+        var json = new JsonApi(endpoints, admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
         var router = new Router(
                 authenticator, settings.addressing(), json, s3, node.transport().lag()::isStarved, meters);
         this.server = new HttpServer(
@@ -118,6 +116,7 @@ public final class Gateway implements AutoCloseable {
                 HttpLimits.within(settings.connectionBytes()),
                 router,
                 node.transport().lag()::isStarved);
+        gauge("http_held", server::heldBytes, meters);
         Gauge.builder("driftwood.http.connections", server, HttpServer::openConnections)
                 .description("Open client connections")
                 .register(meters);
@@ -138,11 +137,15 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static RequestAdmission admission(Budget budget, AdmissionController admission, MeterRegistry meters) {
-        Gauge.builder("driftwood.http.buffered", budget, Budget::usedBytes)
+        gauge(budget.name(), budget::usedBytes, meters);
+        return new RequestAdmission(budget, admission);
+    }
+
+    private static void gauge(String budget, Supplier<Number> usedBytes, MeterRegistry meters) {
+        Gauge.builder("driftwood.http.buffered", usedBytes)
                 .description("Memory admitted for bodies in transit")
                 .baseUnit("bytes")
-                .tag("budget", budget.name())
+                .tag("budget", budget)
                 .register(meters);
-        return new RequestAdmission(budget, admission);
     }
 }

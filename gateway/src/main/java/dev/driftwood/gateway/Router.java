@@ -1,5 +1,6 @@
 package dev.driftwood.gateway;
 
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Authenticator.Authenticated;
@@ -95,7 +96,7 @@ final class Router implements Handler {
             Request request = addressed(exchange, bucket, api);
             Api.Route route = isPreflight
                     ? new Api.Route("preflight", () -> s3.cors().preflight(corsBucket.orElseThrow(), request))
-                    : route(request, api);
+                    : route(exchange, request, api);
             operation = route.operation();
             exchange.send(finish.apply(route.answer().get()));
         } catch (RequestFailure failure) {
@@ -129,9 +130,12 @@ final class Router implements Handler {
         return request;
     }
 
-    private Api.Route route(Request request, Api api) throws IOException {
+    private Api.Route route(Exchange exchange, Request request, Api api) throws IOException {
         Authenticated known =
                 api.isOpenToAll(request) ? Authenticator.anonymous(request) : authenticator.authenticate(request);
+        if (!known.caller().equals(Caller.NOBODY) && Authenticator.isSignedBySender(request)) {
+            exchange.noteKey();
+        }
         return api.route(known.request(), known.caller());
     }
 

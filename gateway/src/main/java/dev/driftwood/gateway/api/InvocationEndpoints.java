@@ -132,7 +132,7 @@ public final class InvocationEndpoints {
     private static String arguments(Endpoint.Call call) throws IOException {
         int maxBytes = InvocationRequest.MAX_ARGUMENTS_BYTES;
         try (var _ = call.admission().admitBody(call.request(), maxBytes, MEMORY_PER_BYTE)) {
-            byte[] body = call.request().readBody(maxBytes);
+            byte[] body = call.request().readAdmittedBody(maxBytes);
             return body.length == 0 ? "{}" : Json.wellFormed(body);
         }
     }

@@ -57,11 +57,11 @@ public final class Authenticator {
                     request, callerFor(RenditionUrl.signerOf(request.target(), owner, clock.instant())));
         }
         String authorization = request.header("Authorization").orElse("");
-        if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        if (isBearer(authorization)) {
             return admit(
                     request, bearerOf(authorization.substring(BEARER.length()).strip()), Optional.empty());
         }
-        if (authorization.startsWith(SignatureV4.ALGORITHM + " ")) {
+        if (isSignature(authorization)) {
             return signedInHeader(request, SignatureV4.fromHeader(request, authorization));
         }
         if (request.target().has("X-Amz-Signature")) {
@@ -83,6 +83,21 @@ public final class Authenticator {
         return request.headers().contains("Authorization")
                 || request.target().has("X-Amz-Signature")
                 || request.target().has("AWSAccessKeyId");
+    }
+
+    /** Whether its sender claims to hold a key. A signed URL may have been handed to anybody. */
+    public static boolean isSignedBySender(Request request) {
+        String authorization = request.header("Authorization").orElse("");
+        return !request.target().path().startsWith(RenditionUrl.PREFIX)
+                && (isBearer(authorization) || isSignature(authorization));
+    }
+
+    private static boolean isBearer(String authorization) {
+        return authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
+    }
+
+    private static boolean isSignature(String authorization) {
+        return authorization.startsWith(SignatureV4.ALGORITHM + " ");
     }
 
     public static RequestFailure credentialsNeeded() {

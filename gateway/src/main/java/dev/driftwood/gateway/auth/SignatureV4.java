@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.auth;
 
+import dev.driftwood.gateway.http.HttpLimits;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -43,6 +45,7 @@ record SignatureV4(
     private static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final Pattern CREDENTIAL = Pattern.compile("(.+)/(\\d{8}/[^/]*/[^/]+/aws4_request)");
+    private static final Pattern HEADER_NAME = Pattern.compile("[\\w!#$%&'*+.^`|~-]+");
     private static final Pattern BLANKS = Pattern.compile("[ \\t]+");
 
     static SignatureV4 fromHeader(Request request, String authorization) throws RequestFailure {
@@ -96,6 +99,13 @@ record SignatureV4(
             throw malformed("x-amz-date must be on the credential's date");
         }
         List<String> headers = List.of(signedHeaders.split(";", -1));
+        // Each name brings its header's value into the text that is hashed, which must not outgrow the request.
+        var seen = new HashSet<String>();
+        for (String name : headers) {
+            if (!HEADER_NAME.matcher(name).matches() || !seen.add(name.toLowerCase(Locale.ROOT)) || seen.size() > HttpLimits.HEADERS) {
+                throw malformed("the signed headers must be names of headers, each given once");
+            }
+        }
         if (!headers.contains("host")) {
             throw malformed("the host header must be signed");
         }

@@ -22,17 +22,19 @@ final class Connection implements Runnable {
     private static final AttributeKey<Boolean> IDLE = AttributeKey.valueOf("idle");
 
     private final SocketChannel channel;
+    private final Client client;
     private final Inbox inbox;
     private final Outbox outbox;
     private final HttpLimits limits;
     private final Handler handler;
     private final BooleanSupplier isFinishing;
 
-    Connection(SocketChannel channel, Inbox inbox, HttpLimits limits, Handler handler, BooleanSupplier isFinishing) {
+    Connection(SocketChannel channel, Client client, Inbox inbox, HttpLimits limits, Handler handler, BooleanSupplier isFinishing) {
         this.isFinishing = isFinishing;
         this.channel = channel;
+        this.client = client;
         this.inbox = inbox;
-        this.outbox = new Outbox(channel, limits.stall());
+        this.outbox = new Outbox(channel, client, limits.stall());
         this.limits = limits;
         this.handler = handler;
     }
@@ -47,10 +49,7 @@ final class Connection implements Runnable {
         try {
             boolean reusable = true;
             while (reusable) {
-                channel.attr(IDLE).set(true);
-                HttpObject head = inbox.take(limits.idle());
-                channel.attr(IDLE).set(false);
-                reusable = serve(head);
+                reusable = serveNext();
             }
             linger();
         } catch (IOException e) {
@@ -59,7 +58,20 @@ final class Connection implements Runnable {
             log.error("a request from {} failed unexpectedly", channel.remoteAddress(), e);
         } finally {
             inbox.discard();
+            client.close();
             var _ = channel.close();
+        }
+    }
+
+    private boolean serveNext() throws IOException {
+        channel.attr(IDLE).set(true);
+        Inbox.Head head = inbox.takeHead(limits.idle());
+        channel.attr(IDLE).set(false);
+        client.beginRequest(head.heldBytes());
+        try {
+            return serve(head.message());
+        } finally {
+            client.endRequest();
         }
     }
 
@@ -69,6 +81,7 @@ final class Connection implements Runnable {
                 case TooLongHttpLineException _ -> HttpResponseStatus.REQUEST_URI_TOO_LONG;
                 case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
                 case ReadTimeoutException _ -> HttpResponseStatus.REQUEST_TIMEOUT;
+                case RequestFailure noRoom -> HttpResponseStatus.valueOf(noRoom.code().status());
                 case null, default -> HttpResponseStatus.BAD_REQUEST;
             };
             ReferenceCountUtil.release(head);
@@ -77,7 +90,7 @@ final class Connection implements Runnable {
         }
         var body = new RequestBody(request, inbox, outbox, limits.stall());
         try {
-            var exchange = new Exchange(request, body, outbox, isFinishing);
+            var exchange = new Exchange(request, body, outbox, client, isFinishing);
             handler.handle(exchange);
             return exchange.leavesConnectionReusable();
         } finally {

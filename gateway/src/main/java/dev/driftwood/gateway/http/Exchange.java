@@ -21,9 +21,13 @@ public final class Exchange {
     /** The most that a connection buffers of a body that is being read. Handlers take it from their budget. */
     public static final int BODY_BUFFER_BYTES = 3 * Inbox.WIDE_WINDOW_BYTES;
 
+    /** Errors, and the replies that confirm a write, are smaller than this, and so never lack room. */
+    private static final int UNCHARGED_REPLY_BYTES = 12 << 10;
+
     private final HttpRequest head;
     private final RequestBody body;
     private final Outbox outbox;
+    private final Client client;
     private final BooleanSupplier isLast;
     private final String id = HexFormat.of()
             .withUpperCase()
@@ -32,7 +36,8 @@ public final class Exchange {
     private boolean keepAlive;
     private boolean complete;
 
-    Exchange(HttpRequest head, RequestBody body, Outbox outbox, BooleanSupplier isLast) {
+    Exchange(HttpRequest head, RequestBody body, Outbox outbox, Client client, BooleanSupplier isLast) {
+ this.client = client;
         this.isLast = isLast;
         this.head = head;
         this.body = body;
@@ -74,8 +79,22 @@ public final class Exchange {
         return status;
     }
 
-    /** The answer to {@code HEAD} leaves the body out. */
+    /** The sender has proved to hold a key, so it is not confined to the strangers' part of each budget. */
+    public void noteKey() {
+        client.setStranger(false);
+    }
+
+    /**
+     * Charges the response to the connection until it has been sent. The answer to {@code HEAD} leaves the body out.
+     *
+     * @throws RequestFailure if there is no room for it, which leaves room for an error
+     */
     public void send(Response response) throws IOException {
+        // Headers that come from an object's metadata are in memory as that too.
+        long bytes = response.body().heldBytes() + 2 * Client.bytesOf(response.headers());
+        if (bytes > UNCHARGED_REPLY_BYTES && !client.holdForRequest(bytes)) {
+            throw noRoomFor(response);
+        }
         long length = response.body().length();
         if (length == 0 || head.method().equals(HttpMethod.HEAD)) {
             outbox.send(commit(response), LastHttpContent.EMPTY_LAST_CONTENT);
@@ -85,6 +104,16 @@ public final class Exchange {
             response.body().writer().write(responseBody);
             complete = responseBody.finish();
         }
+    }
+
+    /** A request that may have changed something must not be told that nothing was done. */
+    private RequestFailure noRoomFor(Response response) {
+        if (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)) {
+            return RequestFailure.noMemory();
+        }
+        RequestFailure unknown = ErrorCode.OUTCOME_UNKNOWN.because("This node has no memory to spare for the reply. The request may have applied.");
+        response.header("Location").ifPresent(where -> unknown.with("Location", where));
+        return unknown;
     }
 
     boolean leavesConnectionReusable() {

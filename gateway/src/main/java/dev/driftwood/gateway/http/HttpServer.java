@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.http;
 
+import dev.driftwood.cluster.Borrower;
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.tls.Tls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -45,6 +47,11 @@ public final class HttpServer implements AutoCloseable {
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Optional<Tls> tls;
     private final HttpLimits limits;
+    private final Budget slots;
+
+    /** For what connections hold beyond an ordinary request and a small reply. */
+    private final Budget held;
+
     private final Handler handler;
     private final Channel listener;
     private volatile boolean finishing;
@@ -61,6 +68,9 @@ public final class HttpServer implements AutoCloseable {
             throws IOException {
         this.tls = tls;
         this.limits = limits;
+        var memory = Budget.forClients("http_connections", limits.memoryBytes(), limits.memoryBytes());
+        this.slots = memory.part("http_slots", (long) limits.connections() * HttpLimits.BUDGET_FOR_EACH_CONNECTION);
+        this.held = memory.part("http_held", limits.memoryBytes() / 2, limits.memoryBytes() / 3);
         this.handler = exchange -> {
             handler.handle(exchange);
             if (isStarved.getAsBoolean()) {
@@ -99,6 +109,11 @@ public final class HttpServer implements AutoCloseable {
         return connections.size();
     }
 
+    /** The memory that is charged for heads and for replies that were built whole. */
+    public long heldBytes() {
+        return held.usedBytes();
+    }
+
     /** Takes no more connections, makes each response its connection's last, and waits for those that are under way. */
     public void finish(Deadline deadline) {
         finishing = true;
@@ -129,17 +144,22 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel) {
-        if (connections.size() >= limits.connections()) {
+        var client = new Client(channel, held, limits.patience());
+        Optional<Budget.Lease> slot = slots.tryTake(HttpLimits.BUDGET_FOR_EACH_CONNECTION, client);
+        if (slot.isEmpty()) {
             var _ = channel.close();
             return;
         }
         connections.add(channel);
-        var inbox = new Inbox(channel);
+        var inbox = new Inbox(channel, client);
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc())));
-        channel.pipeline().addLast(new TimedRequestDecoder(limits.head()), new WholeResponseEncoder(), inbox);
-        Thread.ofVirtual()
-                .name("http-connection")
-                .start(new Connection(channel, inbox, limits, handler, () -> finishing));
+        channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
+        var connection = new Connection(channel, client, inbox, limits, handler, () -> finishing);
+        Thread.ofVirtual().name("http-connection").start(() -> {
+            try (var _ = slot.get()) {
+                ScopedValue.where(Borrower.CURRENT, client).run(connection);
+            }
+        });
     }
 
     @Override

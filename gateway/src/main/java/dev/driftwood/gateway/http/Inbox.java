@@ -1,5 +1,8 @@
 package dev.driftwood.gateway.http;
 
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,6 +26,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * window behind. So a connection holds at most two windows, and TCP slows the sender down.
  *
  * <p>The window is narrow until a handler has read some way into a body. A client that has not been admitted costs little.
+ * The window counts bytes, and a few bytes can decode into many objects, so those are charged to the {@link Client}.
  */
 final class Inbox extends ChannelInboundHandlerAdapter {
     static final int NARROW_WINDOW_BYTES = 8 * 1024;
@@ -34,19 +38,30 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     /** What a message costs besides its content, so that a flood of empty ones fills the window too. */
     private static final int MESSAGE_BYTES = 256;
 
+    /** A path is kept as it was sent and decoded, and a query also in its parts. */
+    private static final int COPIES_OF_TARGET = 4;
+
+    private static final int PARAMETER_BYTES = 96;
+
+    /** A message, and what is held for it until the taker releases that. */
+    record Head(HttpObject message, long heldBytes) {}
+
     private final Channel channel;
+    private final Client client;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition arrived = lock.newCondition();
-    private final ArrayDeque<HttpObject> messages = new ArrayDeque<>();
+    private final ArrayDeque<Head> messages = new ArrayDeque<>();
     private int queuedBytes;
     private boolean paused;
     private boolean ended;
+    private boolean isRefusing;
     private long awaitedSince;
     private boolean isAwaited;
     private volatile long awaitedNanos;
     private volatile int windowBytes = NARROW_WINDOW_BYTES;
 
-    Inbox(Channel channel) {
+    Inbox(Channel channel, Client client) {
+ this.client = client;
         this.channel = channel;
         channel.config().setRecvByteBufAllocator(new OneWindowAtATime());
     }
@@ -62,10 +77,20 @@ final class Inbox extends ChannelInboundHandlerAdapter {
 
     /** The next message, which the caller must release. */
     HttpObject take(Duration timeout) throws IOException {
+        Head next = takeHead(timeout);
+        client.release(next.heldBytes());
+        return next.message();
+    }
+
+    /** Like {@link #take}, for a message that is kept for a while. */
+    Head takeHead(Duration timeout) throws IOException {
         lock.lock();
         try {
             isAwaited = messages.isEmpty();
             awaitedSince = System.nanoTime();
+            if (isAwaited) {
+                client.beginWait();
+            }
             for (long nanos = timeout.toNanos(); messages.isEmpty(); nanos = arrived.awaitNanos(nanos)) {
                 if (ended) {
                     throw new EOFException("the client closed the connection");
@@ -74,17 +99,18 @@ final class Inbox extends ChannelInboundHandlerAdapter {
                     throw new SocketTimeoutException("the client sent nothing for " + timeout.toSeconds() + " s");
                 }
             }
-            HttpObject message = messages.removeFirst();
-            queuedBytes -= cost(message);
+            Head next = messages.removeFirst();
+            queuedBytes -= cost(next.message());
             if (paused && queuedBytes < windowBytes) {
                 paused = false;
                 channel.config().setAutoRead(true);
             }
-            return message;
+            return next;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         } finally {
+            client.endWait();
             lock.unlock();
         }
     }
@@ -94,7 +120,7 @@ final class Inbox extends ChannelInboundHandlerAdapter {
         lock.lock();
         try {
             ended = true;
-            messages.forEach(ReferenceCountUtil::release);
+            messages.forEach(queued -> ReferenceCountUtil.release(queued.message()));
             messages.clear();
         } finally {
             lock.unlock();
@@ -105,16 +131,17 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object decoded) {
         lock.lock();
         try {
-            if (ended || !(decoded instanceof HttpObject message)) {
+            if (ended || isRefusing || !(decoded instanceof HttpObject message)) {
                 ReferenceCountUtil.release(decoded);
                 return;
             }
             if (isAwaited) {
                 isAwaited = false;
+                client.endWait();
                 awaitedNanos = awaitedNanos() + System.nanoTime() - awaitedSince;
             }
-            messages.addLast(message);
-            queuedBytes += cost(message);
+            messages.addLast(charge(message));
+            queuedBytes += cost(messages.getLast().message());
             if (queuedBytes >= windowBytes) {
                 paused = true;
                 channel.config().setAutoRead(false);
@@ -150,6 +177,44 @@ final class Inbox extends ChannelInboundHandlerAdapter {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** A message that ends the connection, in the place of one for which the node has no memory. */
+    static HttpObject refusal() {
+        var refusal = new DefaultLastHttpContent();
+        refusal.setDecoderResult(DecoderResult.failure(RequestFailure.noMemory()));
+        return refusal;
+    }
+
+    private Head charge(HttpObject message) {
+        long bytes = heapBytes(message);
+        if (!client.hold(bytes)) {
+            ReferenceCountUtil.release(message);
+            isRefusing = true;
+            return new Head(refusal(), 0);
+        }
+        if (message instanceof HttpContent part && part.content().isReadable()) {
+            client.noteMoved(part.content().readableBytes());
+            // However small it is, it would keep the whole buffer that it was read into.
+            if (!messages.isEmpty() && part.content().readableBytes() < windowBytes / 4) {
+                HttpContent compact = part.copy();
+                compact.setDecoderResult(part.decoderResult());
+                part.release();
+                return new Head(compact, bytes);
+            }
+        }
+        return new Head(message, bytes);
+    }
+
+    private static long heapBytes(HttpObject message) {
+        return MESSAGE_BYTES + switch (message) {
+            case HttpRequest request -> {
+                long parameters = request.uri().chars().filter(c -> c == '&').limit(HttpLimits.PARAMETERS).count();
+                yield Client.bytesOf(request.headers()) + (long) COPIES_OF_TARGET * request.uri().length() + PARAMETER_BYTES * parameters;
+            }
+            case LastHttpContent last -> Client.bytesOf(last.trailingHeaders());
+            default -> 0;
+        };
     }
 
     private static int cost(HttpObject message) {

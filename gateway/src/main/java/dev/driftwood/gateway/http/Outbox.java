@@ -29,6 +29,7 @@ final class Outbox {
     private static final int USUAL_HEAD_BYTES = 512;
 
     private final Channel channel;
+    private final Client client;
 
     /** Null if bytes must be encrypted on their way. */
     private final @Nullable WritableByteChannel bareSocket;
@@ -36,7 +37,8 @@ final class Outbox {
     private final Duration stall;
     private ChannelFuture sent;
 
-    Outbox(Channel channel, Duration stall) {
+    Outbox(Channel channel, Client client, Duration stall) {
+ this.client = client;
         this.channel = channel;
         this.bareSocket = channel.pipeline().get(SslHandler.class) == null
                         && channel.unsafe() instanceof NioUnsafe nio
@@ -61,7 +63,7 @@ final class Outbox {
     void sendAsTheyAre(ByteBuffer bytes) throws IOException {
         drain();
         if (bytes.isDirect() && bareSocket != null) {
-            bareSocket.write(bytes);
+            client.noteMoved(bareSocket.write(bytes));
         }
         if (bytes.hasRemaining()) {
             send(Unpooled.wrappedBuffer(bytes));
@@ -93,6 +95,9 @@ final class Outbox {
     /** Waits only for the messages before these, which saves the thread a sleep. They must own their memory. */
     private void post(Object... messages) throws IOException {
         drain();
+        for (Object message : messages) {
+            client.noteMoved(message instanceof ByteBuf bytes ? bytes.readableBytes() : 0);
+        }
         for (int i = 0; i < messages.length - 1; i++) {
             var _ = channel.write(messages[i], channel.voidPromise());
         }
@@ -114,11 +119,14 @@ final class Outbox {
     private boolean isSentInTime() {
         var done = new CompletableFuture<Boolean>();
         sent.addListener(_ -> done.complete(true));
+        client.beginWait();
         try {
             return Alarms.await(done, Deadline.after(stall)) || sent.isDone();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
+        } finally {
+            client.endWait();
         }
     }
 

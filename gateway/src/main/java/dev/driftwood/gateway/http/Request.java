@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.http;
 
+import dev.driftwood.cluster.Borrower;
+import java.io.ByteArrayOutputStream;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +18,10 @@ import java.util.function.LongSupplier;
 public record Request(
         String method, Target target, HttpHeaders headers, long length, InputStream body, LongSupplier clientsClock) {
     private static final int MAX_TRACEPARENT_LENGTH = 128;
+    private static final int READ_STEP_BYTES = 1024;
+
+    /** The bytes, in a buffer that grows, and what is parsed from them. */
+    private static final int MEMORY_PER_BYTE = 4;
 
     /** A header's value; repeated headers are joined by commas. */
     public Optional<String> header(String name) {
@@ -41,8 +47,36 @@ public record Request(
         return new Request(method, target, headers, length, body, clientsClock);
     }
 
-    /** The whole body, in memory. One that announces more than the limit is refused unread. */
+    /** The whole of a small body, in memory. One that announces more than the limit is refused unread. */
     public byte[] readBody(int maxBytes) throws IOException {
+        if (length <= maxBytes) {
+            byte[] bytes = readStart(maxBytes);
+            if (body.read() < 0) {
+                return bytes;
+            }
+        }
+        throw tooLarge(maxBytes);
+    }
+
+    /** The body's first bytes, which are charged to the connection as they arrive, until the request ends. */
+    public byte[] readStart(int maxBytes) throws IOException {
+        var start = new ByteArrayOutputStream();
+        var step = new byte[READ_STEP_BYTES];
+        while (start.size() < maxBytes) {
+            int count = body.read(step, 0, Math.min(step.length, maxBytes - start.size()));
+            if (count < 0) {
+                break;
+            }
+            if (Borrower.current() instanceof Client client && !client.holdForRequest((long) MEMORY_PER_BYTE * count)) {
+                throw RequestFailure.noMemory();
+            }
+            start.write(step, 0, count);
+        }
+        return start.toByteArray();
+    }
+
+    /** Like {@link #readBody}, for a caller that holds a lease for the body. */
+    public byte[] readAdmittedBody(int maxBytes) throws IOException {
         if (length <= maxBytes) {
             byte[] bytes = body.readNBytes(length < 0 ? maxBytes : (int) length);
             if (body.read() < 0) {

@@ -100,6 +100,9 @@ final class RequestBody extends BlockInputStream {
         part = Unpooled.EMPTY_BUFFER;
         try {
             HttpObject message = inbox.take(timeout);
+            if (message.decoderResult().cause() instanceof RequestFailure noMemory) {
+                throw noMemory;
+            }
             if (broken
                     || !(message instanceof HttpContent content)
                     || message.decoderResult().isFailure()) {
@@ -108,6 +111,9 @@ final class RequestBody extends BlockInputStream {
             }
             part = content.content();
             complete = content instanceof LastHttpContent;
+        } catch (RequestFailure noMemory) {
+            broken = true;
+            throw noMemory;
         } catch (IOException e) {
             broken = true;
             ErrorCode code =

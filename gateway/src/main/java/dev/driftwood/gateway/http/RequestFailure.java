@@ -20,6 +20,11 @@ public final class RequestFailure extends IOException {
         this.explanation = explanation;
     }
 
+    public static RequestFailure noMemory() {
+        return ErrorCode.SLOW_DOWN.because(
+                "This node has no memory to spare. Nothing was done: try again, here or at another node.");
+    }
+
     /** It is an answer and not a bug, and an overloaded node makes thousands a second. */
     @Override
     public synchronized Throwable fillInStackTrace() {

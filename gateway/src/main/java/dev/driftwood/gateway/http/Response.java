@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.http;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -9,6 +11,8 @@ import java.util.Optional;
 public final class Response {
     /** The length of a body that ends when its writer returns. It is sent in chunks. */
     public static final long UNKNOWN_LENGTH = -1;
+
+    private static final int HALF_A_REGION_BYTES = 512 << 10;
 
     private final int status;
     private final HttpHeaders headers =
@@ -21,7 +25,8 @@ public final class Response {
         void write(ResponseBody body) throws IOException;
     }
 
-    record Body(long length, BodyWriter writer) {}
+    /** @param heldBytes the memory that it takes until it has been sent. A streamed body's writer admits its own */
+ record Body(long length, long heldBytes, BodyWriter writer) {}
 
     private Response(int status, Body body) {
         this.status = status;
@@ -33,7 +38,13 @@ public final class Response {
     }
 
     public static Response of(int status, String contentType, byte[] body) {
-        return streamed(status, body.length, out -> out.writeWhole(body)).with("Content-Type", contentType);
+        return of(status, contentType, UnsafeByteOperations.unsafeWrap(body));
+    }
+
+    public static Response of(int status, String contentType, ByteString body) {
+        // A large array takes whole regions of the heap, and the piece that is being sent is copied.
+        long held = body.size() + Math.min(body.size(), body.size() < HALF_A_REGION_BYTES ? ResponseBody.PIECE_BYTES : 2 * HALF_A_REGION_BYTES);
+        return new Response(status, new Body(body.size(), held, out -> out.writeWhole(body))).with("Content-Type", contentType);
     }
 
     /**
@@ -41,7 +52,7 @@ public final class Response {
      * It is not called for {@code HEAD}, nor for an empty body.
      */
     public static Response streamed(int status, long length, BodyWriter writer) {
-        return new Response(status, new Body(length, writer));
+        return new Response(status, new Body(length, 0, writer));
     }
 
     /** Sets a header. */

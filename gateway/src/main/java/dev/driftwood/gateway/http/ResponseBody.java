@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.http;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -12,6 +13,9 @@ import java.util.function.Supplier;
 public final class ResponseBody {
     /** A connection may hold this much after its handler has given its memory back. */
     private static final int MAX_POSTED_BYTES = Inbox.NARROW_WINDOW_BYTES;
+
+    /** A body that is in memory is sent in pieces, because Netty copies what it is given. */
+    static final int PIECE_BYTES = 64 << 10;
 
     private final Outbox outbox;
     private final Supplier<HttpResponse> head;
@@ -36,13 +40,15 @@ public final class ResponseBody {
         }
     }
 
-    /** Takes over the array, which is all of the body. */
-    void writeWhole(byte[] body) throws IOException {
-        if (body.length > MAX_POSTED_BYTES) {
-            write(ByteBuffer.wrap(body));
-        } else {
-            sent = body.length;
-            outbox.postWhole(head.get(), body);
+    void writeWhole(ByteString body) throws IOException {
+        if (body.size() <= MAX_POSTED_BYTES) {
+            sent = body.size();
+            outbox.postWhole(head.get(), body.toByteArray());
+            return;
+        }
+        for (int at = 0; at < body.size(); at += PIECE_BYTES) {
+            ByteString piece = body.substring(at, Math.min(body.size(), at + PIECE_BYTES));
+            send(Unpooled.wrappedBuffer(piece.toByteArray()), piece.size());
         }
     }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signs rendition URLs, and serves them. A request's caller is the key that signed its URL, with the rights that it has now.
  *
- * @param bodies the part of the memory for objects' bytes that downloads without a key may hold
+ * @param bodies the memory for objects' bytes
  * @param maxAge how long browsers and CDNs may use a rendition without asking again
  */
 public record RenditionEndpoints(
@@ -73,7 +73,7 @@ public record RenditionEndpoints(
         Optional<Instant> expires =
                 seconds.map(life -> Instant.ofEpochSecond(clock.instant().getEpochSecond() + Long.parseLong(life)));
         try (var _ = call.admission().admitBody(call.request(), MAX_SIGNED_BYTES, MEMORY_PER_BYTE)) {
-            ObjectNode arguments = Json.parse(call.request().readBody(MAX_SIGNED_BYTES), ObjectNode.class);
+            ObjectNode arguments = Json.parse(call.request().readAdmittedBody(MAX_SIGNED_BYTES), ObjectNode.class);
             if (!arguments.path("source").isTextual()) {
                 throw ErrorCode.INVALID_ARGUMENT.because("The arguments need a source, as BUCKET/KEY.");
             }

@@ -25,8 +25,7 @@ public record RequestAdmission(Budget budget, AdmissionController controller) {
     /** A request that needs more than the whole budget gets all of it, and so runs alone. */
     public Budget.Lease admit(long bytes) throws RequestFailure {
         return budget.take(Math.min(bytes, budget.capacityBytes()), Deadline.after(MAX_WAIT))
-                .orElseThrow(() -> ErrorCode.SLOW_DOWN.because(
-                        "This node has no memory to spare. Nothing was done: try again, here or at another node."));
+                .orElseThrow(RequestFailure::noMemory);
     }
 
     /** Admits a body that will be held in memory, with what is made from it, {@code copies} times over. */

@@ -21,7 +21,6 @@ public final class S3Api implements Api {
     private final Buckets buckets;
     private final Listings listings;
     private final Downloads downloads;
-    private final Downloads publicDownloads;
     private final Writes writes;
     private final Deletes deletes;
     private final MultipartUploads multipart;
@@ -30,12 +29,10 @@ public final class S3Api implements Api {
     private final BucketPolicies policies;
     private final FormUploads forms;
 
-    /** @param strangers the part of the memory that downloads without a key may hold */
     public S3Api(
             ObjectStore store,
             Authenticator authenticator,
             RequestAdmission admission,
-            RequestAdmission strangers,
             InstantSource clock) {
         var storage = new Storage(store, admission);
         var staging = new Staging(store, clock);
@@ -43,7 +40,6 @@ public final class S3Api implements Api {
         this.buckets = new Buckets(storage);
         this.listings = new Listings(storage);
         this.downloads = new Downloads(storage);
-        this.publicDownloads = new Downloads(new Storage(store, strangers));
         this.writes = new Writes(storage);
         this.deletes = new Deletes(storage);
         this.multipart = new MultipartUploads(storage, staging);
@@ -158,7 +154,7 @@ public final class S3Api implements Api {
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
             case GET_OBJECT, HEAD_OBJECT ->
-                (caller.equals(Caller.NOBODY) ? publicDownloads : downloads).serve(resource.object(), request);
+                downloads.serve(resource.object(), request);
             case GET_OBJECT_TAGGING -> downloads.tags(resource.object());
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
             case COPY_OBJECT -> writes.copy(resource.object(), request, caller);

@@ -47,7 +47,7 @@ final class UploadForm {
         if (!type.containsKey("multipart/form-data") || boundary == null || boundary.length() > MAX_BOUNDARY_LENGTH) {
             throw malformed("it must be multipart/form-data, with a boundary");
         }
-        var start = new ByteArrayInputStream(request.body().readNBytes(MAX_BYTES_BESIDE_FILE));
+        var start = new ByteArrayInputStream(request.readStart(MAX_BYTES_BESIDE_FILE));
         parts = MultipartInput.builder()
                 .setInputStream(metered(start, request.body()))
                 .setBoundary(boundary.getBytes(ISO_8859_1))

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.gateway.http.EntityTags;
@@ -26,8 +27,13 @@ final class XmlDocument {
                     "uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
+    /** One text would take several times the size of a long document while it grows and is encoded. */
+    private static final int PIECE_CHARS = 16 << 10;
+
     private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     private final ArrayDeque<String> open = new ArrayDeque<>();
+
+    private ByteString encoded = ByteString.EMPTY;
 
     private XmlDocument(String root, String attributes) {
         text.append('<').append(root).append(attributes).append('>');
@@ -54,6 +60,10 @@ final class XmlDocument {
 
     XmlDocument end() {
         text.append("</").append(open.pop()).append('>');
+        if (text.length() > PIECE_CHARS || open.isEmpty()) {
+            encoded = encoded.concat(ByteString.copyFromUtf8(text.toString()));
+            text.setLength(0);
+        }
         return this;
     }
 
@@ -76,16 +86,20 @@ final class XmlDocument {
                 .add("Size", object.size());
     }
 
-    /** Ends the elements that are still open. */
     byte[] toBytes() {
-        while (!open.isEmpty()) {
-            end();
-        }
-        return text.toString().getBytes(UTF_8);
+        return finish().toByteArray();
     }
 
     Response toResponse() {
-        return Response.of(200, CONTENT_TYPE, toBytes());
+        return Response.of(200, CONTENT_TYPE, finish());
+    }
+
+    /** Ends the elements that are still open. */
+    private ByteString finish() {
+        while (!open.isEmpty()) {
+            end();
+        }
+        return encoded;
     }
 
     private void escape(int c) {

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import java.util.MissingResourceException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
@@ -20,6 +21,8 @@ import javax.xml.stream.XMLStreamReader;
 /** The one shape of S3's request documents: a root with some text fields, and a list of items that have more. */
 record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
     private static final int MAX_BYTES = 2 * 1024 * 1024;
+
+    private static final int MAX_ATTRIBUTES = 16;
 
     /** The text, what it is parsed into, and the answer. */
     private static final int MEMORY_PER_BYTE = 8;
@@ -49,22 +52,25 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
     }
 
     static XmlRequest read(Request request, Schema schema) throws IOException {
-        return parse(request.readBody(MAX_BYTES), schema);
+        return parse(request.readAdmittedBody(MAX_BYTES), schema);
     }
 
     static XmlRequest parse(byte[] body, Schema schema) throws RequestFailure {
         var factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+        // The parser's limit on attributes then covers namespaces, whose cost grows with the square of their number.
+        factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+        factory.setProperty("jdk.xml.elementAttributeLimit", MAX_ATTRIBUTES);
         var parsed = new XmlRequest(new HashMap<>(), new ArrayList<>());
         try {
             XMLStreamReader xml = factory.createXMLStreamReader(new ByteArrayInputStream(body));
             xml.nextTag();
-            if (!xml.getLocalName().equals(schema.root())) {
+            if (!nameOf(xml).equals(schema.root())) {
                 throw malformed("its root must be " + schema.root());
             }
             while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
-                if (xml.getLocalName().equals(schema.item())) {
+                if (nameOf(xml).equals(schema.item())) {
                     parsed.addItem(xml, schema);
                 } else {
                     readField(xml, schema.fields(), parsed.fields);
@@ -73,7 +79,8 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
             while (xml.hasNext()) {
                 xml.next();
             }
-        } catch (XMLStreamException e) {
+        } catch (XMLStreamException | MissingResourceException e) {
+ // The JDK lacks the words for some mistakes in a DOCTYPE.
             throw malformed("expected a " + schema.root() + ". " + e.getMessage());
         }
         if (parsed.items.isEmpty() && schema.maxItems() > 0) {
@@ -97,8 +104,8 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         }
         var item = new HashMap<String, String>();
         while (xml.nextTag() == XMLStreamConstants.START_ELEMENT) {
-            if (schema.itemLists().contains(xml.getLocalName())) {
-                item.merge(xml.getLocalName(), xml.getElementText(), (earlier, next) -> earlier + SEPARATOR + next);
+            if (schema.itemLists().contains(nameOf(xml))) {
+                item.merge(nameOf(xml), xml.getElementText(), (earlier, next) -> earlier + SEPARATOR + next);
             } else {
                 readField(xml, schema.itemFields(), item);
             }
@@ -106,9 +113,14 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         items.add(item);
     }
 
+    private static String nameOf(XMLStreamReader xml) {
+        String name = xml.getLocalName();
+        return name.substring(name.indexOf(':') + 1);
+    }
+
     private static void readField(XMLStreamReader xml, Set<String> known, Map<String, String> into)
             throws XMLStreamException, RequestFailure {
-        String name = xml.getLocalName();
+        String name = nameOf(xml);
         if (!known.contains(name)) {
             throw ErrorCode.NOT_IMPLEMENTED.because("Driftwood does not support the element " + name + " here.");
         }

@@ -1,5 +1,6 @@
 package dev.driftwood.lab.http;
 
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +33,8 @@ class SilentStrangersTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     private static final String FORM_TYPE = "multipart/form-data; boundary=edge";
+
+    private static final int MORE_THAN_FIT = 500;
 
     private static LocalCluster cluster;
     private static DriftwoodClient owner;
@@ -76,23 +79,57 @@ class SilentStrangersTest {
                         {"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
                          "Resource": "arn:aws:s3:::box/public"}}""")).orThrow();
 
-        while (statusOf("GET /box/public HTTP/1.1\r\nHost: localhost\r\n\r\n") == 200) {
-            assertThat(strangers).hasSizeLessThan(500);
+        for (int i = 0; i < MORE_THAN_FIT; i++) {
+            connect("GET /box/public HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        }
+        var statuses = new ArrayList<Integer>();
+        for (Socket stranger : strangers) {
+            statuses.add(statusOn(stranger));
         }
 
-        assertThat(strangers).hasSizeGreaterThan(10);
+        assertThat(statuses).contains(503).filteredOn(status -> status == 200).hasSizeGreaterThan(10);
         assertThat(owner.get("box/public").status()).isEqualTo(200);
         assertThat(owner.put("box/another", new byte[1 << 20]).status()).isEqualTo(200);
+        await().atMost(Duration.ofMinutes(1)).until(() -> statusOf("GET /box/public HTTP/1.1\r\nHost: localhost\r\n\r\n") == 200);
+    }
+
+    @Test
+    void signedFormsThatFallSilentHoldUpNobodyWhoHasAKeyAndGiveWayToOtherForms() throws IOException, GeneralSecurityException {
+        String head = "POST /box HTTP/1.1\r\nHost: localhost\r\nContent-Type: " + FORM_TYPE + "\r\nContent-Length: ";
+        String form = signedFields() + part("file", "x".repeat(70_000));
+        for (int i = 0; i < 150; i++) {
+            connect(head + "9999999\r\n\r\n" + form);
+        }
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            for (Socket stranger : strangers) {
+                if (stranger.getInputStream().available() > 0) {
+                    return true;
+                }
+            }
+            return false;
+        });
+
+        assertThat(owner.put("box/another", new byte[1 << 20]).status()).isEqualTo(200);
+        String whole = form + "--edge--\r\n";
+        await().atMost(Duration.ofMinutes(1)).until(() -> statusOf(head + whole.length() + "\r\n\r\n" + whole) == 204);
     }
 
     /** Reads no more of the response than its status, and keeps the connection open. */
     private int statusOf(String request) throws IOException {
+        return statusOn(connect(request));
+    }
+
+    private Socket connect(String request) throws IOException {
         var socket = new Socket();
         strangers.add(socket);
         socket.setReceiveBufferSize(4096);
         socket.setSoTimeout(30_000);
         socket.connect(new InetSocketAddress(owner.url().getHost(), owner.url().getPort()));
         socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+        return socket;
+    }
+
+    private static int statusOn(Socket socket) throws IOException {
         byte[] start = socket.getInputStream().readNBytes("HTTP/1.1 200".length());
         return Integer.parseInt(new String(start, ISO_8859_1).substring("HTTP/1.1 ".length()));
     }
