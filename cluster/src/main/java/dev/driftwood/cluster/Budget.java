@@ -1,16 +1,15 @@
 package dev.driftwood.cluster;
 
-import java.util.function.BiPredicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import java.util.Set;
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +118,8 @@ public final class Budget {
         if (units > capacityUnits || !acquire.test(this, units)) {
             return Optional.empty();
         }
-        Lease ofWhole = whole == null ? null : whole.lease(units, borrower, acquire).orElse(null);
+        Lease ofWhole =
+                whole == null ? null : whole.lease(units, borrower, acquire).orElse(null);
         if (whole != null && ofWhole == null) {
             freeUnits.release(units);
             return Optional.empty();

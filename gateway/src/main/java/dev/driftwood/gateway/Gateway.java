@@ -78,7 +78,8 @@ public final class Gateway implements AutoCloseable {
         var keys = new Keys(node.store().catalog());
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
-        RequestAdmission objects = admission(Budget.forClients("http_objects", 3 * quarter, 2 * quarter), node.admission(), meters);
+        RequestAdmission objects =
+                admission(Budget.forClients("http_objects", 3 * quarter, 2 * quarter), node.admission(), meters);
         gauge("http_public", objects.budget()::bytesUsedByStrangers, meters);
         var s3 = new S3Api(node.store(), authenticator, objects, clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions(), node.readiness(), clock);
@@ -88,7 +89,7 @@ public final class Gateway implements AutoCloseable {
                         new RenditionEndpoints(
                                         node.functions().renditions(),
                                         authenticator,
-objects,
+                                        objects,
                                         settings.renditionMaxAge(),
                                         clock)
                                 .endpoints(),
@@ -107,7 +108,9 @@ objects,
                         console.endpoints())
                 .flatMap(List::stream)
                 .toList();
-        var json = new JsonApi(endpoints, admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
+        var json = new JsonApi(
+                endpoints,
+                admission(Budget.forClients("http_requests", quarter, quarter / 2), node.admission(), meters));
         var router = new Router(
                 authenticator, settings.addressing(), json, s3, node.transport().lag()::isStarved, meters);
         this.server = new HttpServer(

@@ -1,9 +1,9 @@
 package dev.driftwood.gateway;
 
-import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.api.JsonApi;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Authenticator.Authenticated;
+import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;

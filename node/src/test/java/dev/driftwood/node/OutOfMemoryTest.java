@@ -13,7 +13,9 @@ class OutOfMemoryTest {
         private Swallower() {}
 
         public static void main(String[] args) {
-            CompletableFuture.supplyAsync(() -> new byte[256 << 20]).handle((_, _) -> true).join();
+            CompletableFuture.supplyAsync(() -> new byte[256 << 20])
+                    .handle((_, _) -> true)
+                    .join();
         }
     }
 

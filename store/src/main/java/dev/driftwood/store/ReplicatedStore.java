@@ -109,7 +109,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         catalog = new Catalog(groups, meters);
         buckets = new Buckets(this, shards, catalog);
         writer = new Writer(
-                new Uploads(shards, transport, shelf, custody, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
+                new Uploads(
+                        shards, transport, shelf, custody, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
                 settings.uploadLife(),
                 new BucketPasses(catalog),
                 catalog::leased);

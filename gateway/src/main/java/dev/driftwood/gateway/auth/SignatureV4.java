@@ -1,11 +1,10 @@
 package dev.driftwood.gateway.auth;
 
-import dev.driftwood.gateway.http.HttpLimits;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -19,6 +18,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -102,7 +102,9 @@ record SignatureV4(
         // Each name brings its header's value into the text that is hashed, which must not outgrow the request.
         var seen = new HashSet<String>();
         for (String name : headers) {
-            if (!HEADER_NAME.matcher(name).matches() || !seen.add(name.toLowerCase(Locale.ROOT)) || seen.size() > HttpLimits.HEADERS) {
+            if (!HEADER_NAME.matcher(name).matches()
+                    || !seen.add(name.toLowerCase(Locale.ROOT))
+                    || seen.size() > HttpLimits.HEADERS) {
                 throw malformed("the signed headers must be names of headers, each given once");
             }
         }

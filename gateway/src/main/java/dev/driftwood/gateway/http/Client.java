@@ -56,7 +56,9 @@ final class Client implements Borrower {
         long bytes = 0;
         for (var all = headers.iteratorCharSequence(); all.hasNext(); ) {
             var header = all.next();
-            bytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+            bytes += HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
         }
         return bytes;
     }

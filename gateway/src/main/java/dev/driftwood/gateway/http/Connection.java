@@ -29,7 +29,13 @@ final class Connection implements Runnable {
     private final Handler handler;
     private final BooleanSupplier isFinishing;
 
-    Connection(SocketChannel channel, Client client, Inbox inbox, HttpLimits limits, Handler handler, BooleanSupplier isFinishing) {
+    Connection(
+            SocketChannel channel,
+            Client client,
+            Inbox inbox,
+            HttpLimits limits,
+            Handler handler,
+            BooleanSupplier isFinishing) {
         this.isFinishing = isFinishing;
         this.channel = channel;
         this.client = client;
@@ -81,7 +87,8 @@ final class Connection implements Runnable {
                 case TooLongHttpLineException _ -> HttpResponseStatus.REQUEST_URI_TOO_LONG;
                 case TooLongHttpHeaderException _ -> HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
                 case ReadTimeoutException _ -> HttpResponseStatus.REQUEST_TIMEOUT;
-                case RequestFailure noRoom -> HttpResponseStatus.valueOf(noRoom.code().status());
+                case RequestFailure noRoom ->
+                    HttpResponseStatus.valueOf(noRoom.code().status());
                 case null, default -> HttpResponseStatus.BAD_REQUEST;
             };
             ReferenceCountUtil.release(head);

@@ -37,7 +37,7 @@ public final class Exchange {
     private boolean complete;
 
     Exchange(HttpRequest head, RequestBody body, Outbox outbox, Client client, BooleanSupplier isLast) {
- this.client = client;
+        this.client = client;
         this.isLast = isLast;
         this.head = head;
         this.body = body;
@@ -111,7 +111,8 @@ public final class Exchange {
         if (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD)) {
             return RequestFailure.noMemory();
         }
-        RequestFailure unknown = ErrorCode.OUTCOME_UNKNOWN.because("This node has no memory to spare for the reply. The request may have applied.");
+        RequestFailure unknown = ErrorCode.OUTCOME_UNKNOWN.because(
+                "This node has no memory to spare for the reply. The request may have applied.");
         response.header("Location").ifPresent(where -> unknown.with("Location", where));
         return unknown;
     }

@@ -13,7 +13,14 @@ import java.time.Duration;
  * @param linger how long a body that nobody wants is thrown away, so that its sender gets to read the response
  * @param patience how long a stranger may make no progress and still keep what another client needs
  */
-public record HttpLimits(int connections, long memoryBytes, Duration idle, Duration head, Duration stall, Duration linger, Duration patience) {
+public record HttpLimits(
+        int connections,
+        long memoryBytes,
+        Duration idle,
+        Duration head,
+        Duration stall,
+        Duration linger,
+        Duration patience) {
     /** What a connection takes on the heap while its thread waits deep in a request. */
     static final int BUDGET_FOR_EACH_CONNECTION = 12 << 10;
 
@@ -24,18 +31,26 @@ public record HttpLimits(int connections, long memoryBytes, Duration idle, Durat
 
     /** With room for any ordinary use, and with no haste to take it back. */
     HttpLimits(int connections, Duration idle, Duration head, Duration stall, Duration linger) {
-        this(connections, (long) connections * BUDGET_FOR_EACH_CONNECTION + SPARE_BYTES, idle, head, stall, linger, stall);
+        this(
+                connections,
+                (long) connections * BUDGET_FOR_EACH_CONNECTION + SPARE_BYTES,
+                idle,
+                head,
+                stall,
+                linger,
+                stall);
     }
 
     public static HttpLimits within(long memoryBytes) {
         int connections = (int) Math.min(MOST_CONNECTIONS, memoryBytes / BUDGET_FOR_EACH_CONNECTION);
         return new HttpLimits(
                 connections,
- memoryBytes + SPARE_BYTES,
+                memoryBytes + SPARE_BYTES,
                 Duration.ofMinutes(2),
                 Duration.ofSeconds(10),
                 Duration.ofMinutes(10),
-                Duration.ofSeconds(10), Duration.ofSeconds(2));
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(2));
     }
 
     /** Room for a key of 1,024 escaped bytes and the parameters of a presigned URL. */

@@ -1,16 +1,16 @@
 package dev.driftwood.gateway.http;
 
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.DecoderResult;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
@@ -61,7 +61,7 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     private volatile int windowBytes = NARROW_WINDOW_BYTES;
 
     Inbox(Channel channel, Client client) {
- this.client = client;
+        this.client = client;
         this.channel = channel;
         channel.config().setRecvByteBufAllocator(new OneWindowAtATime());
     }
@@ -207,14 +207,21 @@ final class Inbox extends ChannelInboundHandlerAdapter {
     }
 
     private static long heapBytes(HttpObject message) {
-        return MESSAGE_BYTES + switch (message) {
-            case HttpRequest request -> {
-                long parameters = request.uri().chars().filter(c -> c == '&').limit(HttpLimits.PARAMETERS).count();
-                yield Client.bytesOf(request.headers()) + (long) COPIES_OF_TARGET * request.uri().length() + PARAMETER_BYTES * parameters;
-            }
-            case LastHttpContent last -> Client.bytesOf(last.trailingHeaders());
-            default -> 0;
-        };
+        return MESSAGE_BYTES
+                + switch (message) {
+                    case HttpRequest request -> {
+                        long parameters = request.uri()
+                                .chars()
+                                .filter(c -> c == '&')
+                                .limit(HttpLimits.PARAMETERS)
+                                .count();
+                        yield Client.bytesOf(request.headers())
+                                + (long) COPIES_OF_TARGET * request.uri().length()
+                                + PARAMETER_BYTES * parameters;
+                    }
+                    case LastHttpContent last -> Client.bytesOf(last.trailingHeaders());
+                    default -> 0;
+                };
     }
 
     private static int cost(HttpObject message) {

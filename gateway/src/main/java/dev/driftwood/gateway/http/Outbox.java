@@ -38,7 +38,7 @@ final class Outbox {
     private ChannelFuture sent;
 
     Outbox(Channel channel, Client client, Duration stall) {
- this.client = client;
+        this.client = client;
         this.channel = channel;
         this.bareSocket = channel.pipeline().get(SslHandler.class) == null
                         && channel.unsafe() instanceof NioUnsafe nio

@@ -1,8 +1,8 @@
 package dev.driftwood.gateway.http;
 
 import dev.driftwood.cluster.Borrower;
-import java.io.ByteArrayOutputStream;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;

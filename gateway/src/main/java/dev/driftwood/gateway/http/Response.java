@@ -1,7 +1,7 @@
 package dev.driftwood.gateway.http;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class Response {
     }
 
     /** @param heldBytes the memory that it takes until it has been sent. A streamed body's writer admits its own */
- record Body(long length, long heldBytes, BodyWriter writer) {}
+    record Body(long length, long heldBytes, BodyWriter writer) {}
 
     private Response(int status, Body body) {
         this.status = status;
@@ -43,8 +43,12 @@ public final class Response {
 
     public static Response of(int status, String contentType, ByteString body) {
         // A large array takes whole regions of the heap, and the piece that is being sent is copied.
-        long held = body.size() + Math.min(body.size(), body.size() < HALF_A_REGION_BYTES ? ResponseBody.PIECE_BYTES : 2 * HALF_A_REGION_BYTES);
-        return new Response(status, new Body(body.size(), held, out -> out.writeWhole(body))).with("Content-Type", contentType);
+        long held = body.size()
+                + Math.min(
+                        body.size(),
+                        body.size() < HALF_A_REGION_BYTES ? ResponseBody.PIECE_BYTES : 2 * HALF_A_REGION_BYTES);
+        return new Response(status, new Body(body.size(), held, out -> out.writeWhole(body)))
+                .with("Content-Type", contentType);
     }
 
     /**

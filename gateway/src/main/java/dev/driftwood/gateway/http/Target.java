@@ -32,7 +32,8 @@ public record Target(String rawPath, String rawQuery, String path, List<Paramete
             for (String pair : pathAndQuery[1].replace('+', ' ').split("&", -1)) {
                 if (!pair.isEmpty()) {
                     if (parameters.size() == HttpLimits.PARAMETERS) {
-                        throw ErrorCode.INVALID_URI.because("A query may have at most " + HttpLimits.PARAMETERS + " parameters.");
+                        throw ErrorCode.INVALID_URI.because(
+                                "A query may have at most " + HttpLimits.PARAMETERS + " parameters.");
                     }
                     String[] halves = pair.split("=", 2);
                     String value = halves.length == 2 ? PercentEncoding.decode(halves[1]) : "";

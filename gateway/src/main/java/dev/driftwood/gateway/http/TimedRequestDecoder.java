@@ -1,17 +1,17 @@
 package dev.driftwood.gateway.http;
 
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.util.AsciiString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -40,7 +40,7 @@ final class TimedRequestDecoder extends HttpRequestDecoder {
                 .setMaxHeaderSize(HttpLimits.HEADER_BYTES)
                 .setMaxChunkSize(Inbox.WIDE_WINDOW_BYTES));
         this.headTimeout = headTimeout;
- this.client = client;
+        this.client = client;
     }
 
     @Override

@@ -29,11 +29,7 @@ public final class S3Api implements Api {
     private final BucketPolicies policies;
     private final FormUploads forms;
 
-    public S3Api(
-            ObjectStore store,
-            Authenticator authenticator,
-            RequestAdmission admission,
-            InstantSource clock) {
+    public S3Api(ObjectStore store, Authenticator authenticator, RequestAdmission admission, InstantSource clock) {
         var storage = new Storage(store, admission);
         var staging = new Staging(store, clock);
         this.admission = admission;
@@ -153,8 +149,7 @@ public final class S3Api implements Api {
             case LIST_OBJECTS -> listings.version1(bucket, request.target());
             case LIST_OBJECTS_V2 -> listings.version2(bucket, request.target());
             case DELETE_OBJECTS -> deletes.many(bucket, request, caller);
-            case GET_OBJECT, HEAD_OBJECT ->
-                downloads.serve(resource.object(), request);
+            case GET_OBJECT, HEAD_OBJECT -> downloads.serve(resource.object(), request);
             case GET_OBJECT_TAGGING -> downloads.tags(resource.object());
             case PUT_OBJECT -> writes.put(resource.object(), request, caller);
             case COPY_OBJECT -> writes.copy(resource.object(), request, caller);

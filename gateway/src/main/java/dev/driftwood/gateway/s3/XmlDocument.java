@@ -1,8 +1,6 @@
 package dev.driftwood.gateway.s3;
 
 import com.google.protobuf.ByteString;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.ObjectName;

@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import java.util.MissingResourceException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.MissingResourceException;
 import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -80,7 +80,7 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
                 xml.next();
             }
         } catch (XMLStreamException | MissingResourceException e) {
- // The JDK lacks the words for some mistakes in a DOCTYPE.
+            // The JDK lacks the words for some mistakes in a DOCTYPE.
             throw malformed("expected a " + schema.root() + ". " + e.getMessage());
         }
         if (parsed.items.isEmpty() && schema.maxItems() > 0) {

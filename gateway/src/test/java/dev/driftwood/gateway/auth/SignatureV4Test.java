@@ -13,7 +13,9 @@ class SignatureV4Test {
     @ParameterizedTest
     @ValueSource(strings = {"a;a;host", "a;host;A", "host;%C4%80", "host;"})
     void noHeaderCanBeBroughtIntoTheSignedTextTwice(String names) {
-        assertThatThrownBy(() -> signing(names)).isInstanceOf(RequestFailure.class).hasMessageContaining("each given once");
+        assertThatThrownBy(() -> signing(names))
+                .isInstanceOf(RequestFailure.class)
+                .hasMessageContaining("each given once");
     }
 
     @Test
@@ -23,6 +25,7 @@ class SignatureV4Test {
 
     private static SignatureV4 signing(String names) throws RequestFailure {
         return SignatureV4.fromQuery(Target.parse("/?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=9"
-                + "&X-Amz-Credential=k/20270104/r/s3/aws4_request&X-Amz-Date=20270104T000000Z&X-Amz-SignedHeaders=" + names));
+                + "&X-Amz-Credential=k/20270104/r/s3/aws4_request&X-Amz-Date=20270104T000000Z&X-Amz-SignedHeaders="
+                + names));
     }
 }

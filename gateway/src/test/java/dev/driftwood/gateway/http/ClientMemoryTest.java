@@ -50,9 +50,21 @@ class ClientMemoryTest {
     void tooManyHeadersOrParametersAreRefused() throws IOException {
         HttpServer server = serve(100, MEMORY, LONG);
 
-        assertThat(connect(server).head("GET / HTTP/1.1" + "\r\na:b".repeat(5000)).reply().status()).isEqualTo(431);
-        assertThat(connect(server).head("GET /?" + "a&".repeat(4000) + " HTTP/1.1").reply().status()).isEqualTo(400);
-        assertThat(connect(server).head("GET / HTTP/1.1" + "\r\na:b".repeat(1000)).reply().status()).isEqualTo(200);
+        assertThat(connect(server)
+                        .head("GET / HTTP/1.1" + "\r\na:b".repeat(5000))
+                        .reply()
+                        .status())
+                .isEqualTo(431);
+        assertThat(connect(server)
+                        .head("GET /?" + "a&".repeat(4000) + " HTTP/1.1")
+                        .reply()
+                        .status())
+                .isEqualTo(400);
+        assertThat(connect(server)
+                        .head("GET / HTTP/1.1" + "\r\na:b".repeat(1000))
+                        .reply()
+                        .status())
+                .isEqualTo(200);
     }
 
     /** A bar stands for the end of a line. Each least charge is about what that request takes on the heap. */
@@ -122,7 +134,8 @@ class ClientMemoryTest {
         RawClient next = connect(server);
         await(() -> server.heldBytes() > REPLY.length);
 
-        for (Deadline end = Deadline.after(Duration.ofMinutes(1)); next.head("GET /large HTTP/1.1").reply().status() != 200; ) {
+        for (Deadline end = Deadline.after(Duration.ofMinutes(1));
+                next.head("GET /large HTTP/1.1").reply().status() != 200; ) {
             assertThat(end.pause(BRIEF)).isTrue();
         }
 
@@ -175,7 +188,8 @@ class ClientMemoryTest {
                 case "/wait" -> ended.join();
                 case "/form" -> request.readStart(24 * KIB);
                 case "/upload" -> {
-                    try (var _ = uploads.take(KIB, Deadline.after(Duration.ofSeconds(30))).orElseThrow(RequestFailure::noMemory)) {
+                    try (var _ = uploads.take(KIB, Deadline.after(Duration.ofSeconds(30)))
+                            .orElseThrow(RequestFailure::noMemory)) {
                         request.body().transferTo(OutputStream.nullOutputStream());
                     }
                 }

@@ -14,12 +14,14 @@ class XmlRequestTest {
     @Test
     void namespacesArePassedOver() throws RequestFailure {
         assertThat(parse("<Root xmlns='urn:a'><Key>k</Key></Root>").fields()).containsEntry("Key", "k");
-        assertThat(parse("<a:Root xmlns:a='urn:a'><a:Key>k</a:Key></a:Root>").fields()).containsEntry("Key", "k");
+        assertThat(parse("<a:Root xmlns:a='urn:a'><a:Key>k</a:Key></a:Root>").fields())
+                .containsEntry("Key", "k");
     }
 
     @Test
     void aFloodOfNamespacesIsRefused() {
-        String many = IntStream.range(0, 5000).mapToObj(i -> " xmlns:n" + i + "='u'").collect(joining());
+        String many =
+                IntStream.range(0, 5000).mapToObj(i -> " xmlns:n" + i + "='u'").collect(joining());
 
         assertThatThrownBy(() -> parse("<Root" + many + "/>")).isInstanceOf(RequestFailure.class);
     }

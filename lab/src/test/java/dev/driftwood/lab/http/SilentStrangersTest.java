@@ -1,9 +1,9 @@
 package dev.driftwood.lab.http;
 
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
@@ -90,11 +90,13 @@ class SilentStrangersTest {
         assertThat(statuses).contains(503).filteredOn(status -> status == 200).hasSizeGreaterThan(10);
         assertThat(owner.get("box/public").status()).isEqualTo(200);
         assertThat(owner.put("box/another", new byte[1 << 20]).status()).isEqualTo(200);
-        await().atMost(Duration.ofMinutes(1)).until(() -> statusOf("GET /box/public HTTP/1.1\r\nHost: localhost\r\n\r\n") == 200);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> statusOf("GET /box/public HTTP/1.1\r\nHost: localhost\r\n\r\n") == 200);
     }
 
     @Test
-    void signedFormsThatFallSilentHoldUpNobodyWhoHasAKeyAndGiveWayToOtherForms() throws IOException, GeneralSecurityException {
+    void signedFormsThatFallSilentHoldUpNobodyWhoHasAKeyAndGiveWayToOtherForms()
+            throws IOException, GeneralSecurityException {
         String head = "POST /box HTTP/1.1\r\nHost: localhost\r\nContent-Type: " + FORM_TYPE + "\r\nContent-Length: ";
         String form = signedFields() + part("file", "x".repeat(70_000));
         for (int i = 0; i < 150; i++) {
