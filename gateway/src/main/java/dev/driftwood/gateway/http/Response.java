@@ -43,7 +43,7 @@ public final class Response {
 
     public static Response of(int status, String contentType, ByteString body) {
         // A large array takes whole regions of the heap, and the piece that is being sent is copied.
-        long held = body.size()
+        long held = (long) body.size()
                 + Math.min(
                         body.size(),
                         body.size() < HALF_A_REGION_BYTES ? ResponseBody.PIECE_BYTES : 2 * HALF_A_REGION_BYTES);
