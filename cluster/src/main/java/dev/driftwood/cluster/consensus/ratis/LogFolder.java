@@ -2,6 +2,8 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static java.nio.file.StandardOpenOption.READ;
 
+import dev.driftwood.cluster.consensus.state.Damaged;
+import java.io.OutputStream;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.SealedFile;
@@ -48,6 +50,9 @@ public record LogFolder(GroupId group, Path root) {
 
     /** @param configuration the one that the state has applied, which is where a shortened log carries on from */
     void prepare(ByteString configuration) throws IOException {
+        for (Path segment : segments()) {
+            checkIsReadable(segment);
+        }
         // What a killed process wrote but did not sync looks synced to its successor, which will promise it.
         syncSegments();
         Path saved = current().resolve("raft-meta.conf");
@@ -56,6 +61,18 @@ public record LogFolder(GroupId group, Path root) {
             Files.deleteIfExists(saved);
         } else if (!Files.exists(saved) || !Arrays.equals(Files.readAllBytes(saved), wanted)) {
             Files.write(saved, wanted);
+        }
+    }
+
+    /** Ratis would take a read that fails, for whatever reason, for the end of the log, and cut the rest off. */
+    private static void checkIsReadable(Path segment) throws IOException {
+        try (var bytes = Files.newInputStream(segment)) {
+            bytes.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            if (Files.isDirectory(segment) || Damaged.isUnreadable(e)) {
+                throw new Damaged(segment + " cannot be read: " + e);
+            }
+            throw e;
         }
     }
 

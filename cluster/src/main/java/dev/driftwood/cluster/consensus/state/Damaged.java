@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.state;
 
+import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Fatal;
 import java.util.regex.Pattern;
@@ -10,9 +11,11 @@ import org.rocksdb.Status;
 /** A replica's files no longer hold what was written to them, so nothing may be answered from them. */
 public final class Damaged extends RuntimeException {
 
+    private static final String BAD_SECTOR = "(Input/output error|Structure needs cleaning|Bad message)";
+
     /** How RocksDB says that a file is gone, or that the disk cannot read it. A write that fails proves neither. */
-    private static final Pattern GONE_OR_UNREADABLE = Pattern.compile(
-            "No such file or directory|While [a-z ]*read.*: (Input/output error|Structure needs cleaning|Bad message)");
+    private static final Pattern GONE_OR_UNREADABLE =
+            Pattern.compile("No such file or directory|While [a-z ]*read.*: " + BAD_SECTOR);
 
     public Damaged(String what) {
         this(what, null);
@@ -36,6 +39,11 @@ public final class Damaged extends RuntimeException {
             throw new OutOfRoom(what, failure);
         }
         throw Fatal.stop(what + ". Check the disk, and this process's limits and rights, and start it again", failure);
+    }
+
+    /** Whether a read failed because the disk no longer has the bytes. */
+    public static boolean isUnreadable(IOException failedRead) {
+        return String.valueOf(failedRead.getMessage()).matches(".*" + BAD_SECTOR);
     }
 
     static boolean isProvedBy(Throwable failure) {
