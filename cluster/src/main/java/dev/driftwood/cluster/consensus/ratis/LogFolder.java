@@ -2,13 +2,13 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static java.nio.file.StandardOpenOption.READ;
 
-import dev.driftwood.cluster.consensus.state.Damaged;
-import java.io.OutputStream;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package dev.driftwood.cluster.consensus.state;
 
-import java.io.IOException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Fatal;
+import java.io.IOException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
