@@ -22,7 +22,7 @@ bin/driftwood build functions/examples/count.c -o count.wasm
 bin/driftwood run count.wasm --objects local '{"argv": ["count", "/books/index", "/books/total"]}' >/dev/null
 [ -s local/books/total ]
 bin/driftwood build functions/examples/count.js -o script.wasm
-bin/driftwood run script.wasm --objects local '{"prefix": "books/index"}' | grep -q '"lines":'
+bin/driftwood run script.wasm --objects local '{"prefix": "books/index"}' | grep '"lines":' >/dev/null
 bin/driftwood build functions/examples/banner.c -o banner.wasm
 cp docs/console.png local/books/cover
 bin/driftwood run banner.wasm --objects local '{"source": "books/cover", "banner": "books/b.jpg", "icon": "books/i.png"}'

@@ -14,6 +14,8 @@ const PATIENCE_WITH_A_NODE_MS = 2000 * WAIT_AT_A_NODE_S;
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
 const OUTPUTS_REMEMBERED = 1024;
+/** What both a header and a path carry unchanged. Any other id could reach the cluster as a different one. */
+const ID = /^(?! |\.\.?$)[ -~]{1,256}(?<! )$/;
 const NEVER_SENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 
 /** None of this call's sends was accepted, and none will ever run. The status is 0 if no node could be reached. */
@@ -75,8 +77,11 @@ export class DriftwoodClient {
   }
 
   async #send(name, args, id, preference, retries) {
+    if (typeof id !== "string" || !ID.test(id)) {
+      throw new TypeError("an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
+    }
     const path = `/v1/functions/${escape(name)}/invocations`;
-    const request = { method: "POST", body: JSON.stringify(args), headers: { "Idempotency-Key": id, Prefer: preference } };
+    const request = { method: "POST", body: jsonText(args), headers: { "Idempotency-Key": id, Prefer: preference } };
     let mayBeAccepted = false;
     for (let node = this.#anyNode(); ; node++) {
       const reply = await this.#exchange(node, path, request, retries);
@@ -187,7 +192,18 @@ function isWorthRetrying({ status }) {
 
 /** Text that the cluster will not take for a number, a list or any other JSON needs no quotes. */
 function optionText(value) {
-  return typeof value === "string" && /^(?!true|false|null)[A-Za-z]/.test(value) ? value : JSON.stringify(value);
+  return typeof value === "string" && /^(?!true|false|null)[A-Za-z]/.test(value) ? value : jsonText(value);
+}
+
+/** Equal values give the same text however they were built, since the cluster compares a resend's bytes. */
+function jsonText(value) {
+  const write = (plain) => {
+    if (Array.isArray(plain)) return `[${plain.map(write)}]`;
+    if (plain === null || typeof plain !== "object") return JSON.stringify(plain);
+    const names = Object.keys(plain).sort();
+    return `{${names.map((name) => `${JSON.stringify(name)}:${write(plain[name])}`)}}`;
+  };
+  return write(JSON.parse(JSON.stringify(value)));
 }
 
 /** Percent-encodes everything that a browser or a proxy might otherwise rewrite. */

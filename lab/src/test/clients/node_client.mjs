@@ -9,7 +9,7 @@ if (job.sign) {
 } else {
   const client = new DriftwoodClient(job);
   const endings = job.calls.map((args, n) =>
-    (n % 2 === 0 ? client.invoke(job.name, args) : client.submit(job.name, args).then(({ id }) => client.wait(id))).then(
+    (n % 2 === 0 ? client.invoke(job.name, args, job.id) : client.submit(job.name, args, job.id).then(({ id }) => client.wait(id))).then(
       ({ id, state }) => `${state} ${id}`,
       (error) => `${error.name.replace("Error", "")} ${error.id ?? error.status}`,
     ),

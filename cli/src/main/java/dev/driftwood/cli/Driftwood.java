@@ -30,6 +30,7 @@ import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Step;
+import java.util.Arrays;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -88,6 +89,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Driftwood {
     private static final int HELP_WIDTH = 100;
 
+    /** What Java puts in place of any bytes that it cannot decode, so that different names become one. */
+    private static final String UNDECODABLE = "\uFFFD";
+
     @Option(names = "--version", versionHelp = true, description = "Show the release.")
     boolean version;
 
@@ -102,7 +106,16 @@ public final class Driftwood {
     private Driftwood() {}
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        if (Arrays.stream(args).anyMatch(argument -> argument.contains(UNDECODABLE))) {
+            System.err.println("driftwood: an argument is not text in this locale. Give it in UTF-8, with LC_ALL=C.UTF-8");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
+        int status = commandLine().execute(args);
+        if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
+            System.err.println("driftwood: cannot write to standard output");
+            status = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(status);
     }
 
     static CommandLine commandLine() {

@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
 
 /**
  * Invokes functions on a cluster, through whichever of its nodes answers. Thread-safe.
@@ -36,6 +37,9 @@ public final class DriftwoodClient {
     private static final Duration WAIT_AT_A_NODE = Duration.ofSeconds(8);
 
     private static final Duration PATIENCE_WITH_A_NODE = WAIT_AT_A_NODE.multipliedBy(2);
+
+    /** What both a header and a path carry unchanged. Any other id could reach the cluster as a different one. */
+    private static final Pattern ID = Pattern.compile("(?! |\\.\\.?$)[ -~]{1,256}(?<! )");
 
     private final List<URI> nodes;
     private final IntSupplier firstNode;
@@ -110,7 +114,11 @@ public final class DriftwoodClient {
         return invoke(function, arguments, newId(arguments));
     }
 
-    /** Calls with the same id, from any process, are one invocation for at least 24 hours. */
+    /**
+     * Calls with the same id, from any process, are one invocation for at least 24 hours.
+     *
+     * @throws IllegalArgumentException if the id is not printable ASCII, or has a blank at either end
+     */
     public Invocation invoke(String function, Object arguments, String id)
             throws DriftwoodException, InterruptedException {
         var retries = new RetrySchedule(timeout);
@@ -136,6 +144,10 @@ public final class DriftwoodClient {
 
     private Invocation send(String function, Object arguments, String id, String preference, RetrySchedule retries)
             throws DriftwoodException, InterruptedException {
+        if (!ID.matcher(id).matches()) {
+            throw new IllegalArgumentException(
+                    "an id is 1 to 256 printable ASCII characters, with no blank at either end, and is not . or ..");
+        }
         var request = HttpRequest.newBuilder()
                 .POST(BodyPublishers.ofString(JsonText.of(arguments)))
                 .header("Idempotency-Key", id)

@@ -4,10 +4,23 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.LinkedHashSet;
+import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.io.IOException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 
 /** Reads and writes the little JSON that the client needs. */
 final class JsonText {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = 
+            new ObjectMapper().registerModule(new SimpleModule().addSerializer(Set.class, new SetWriter()));
 
     private JsonText() {}
 
@@ -16,8 +29,23 @@ final class JsonText {
         return arguments instanceof String text ? text : write(arguments);
     }
 
+    /** Equal values give the same text in every process, since the cluster compares a resend's bytes. */
     static String write(Object value) {
-        return MAPPER.valueToTree(value).toString();
+        return sorted(MAPPER.valueToTree(value)).toString();
+    }
+
+    private static JsonNode sorted(JsonNode json) {
+        if (json.isArray()) {
+            ArrayNode elements = MAPPER.createArrayNode();
+            json.forEach(element -> elements.add(sorted(element)));
+            return elements;
+        }
+        if (json.isObject()) {
+            var members = new TreeMap<String, JsonNode>();
+            json.properties().forEach(member -> members.put(member.getKey(), sorted(member.getValue())));
+            return MAPPER.createObjectNode().setAll(members);
+        }
+        return json;
     }
 
     static Optional<JsonNode> parse(String text) {
@@ -31,5 +59,17 @@ final class JsonText {
     /** If the arguments are malformed, the cluster will say so. */
     static Optional<String> outputOf(String arguments) {
         return parse(arguments).map(json -> json.path("output").textValue());
+    }
+
+    /** A set that has no order of its own is iterated in another one in each process. */
+    private static final class SetWriter extends JsonSerializer<Object> {
+        @Override
+        public void serialize(Object value, JsonGenerator out, SerializerProvider provider) throws IOException {
+            var elements = new ArrayList<Object>((Set<?>) value);
+            if (!(value instanceof SortedSet || value instanceof LinkedHashSet)) {
+                elements.sort(Comparator.comparing(JsonText::write));
+            }
+            provider.defaultSerializeValue(elements, out);
+        }
     }
 }

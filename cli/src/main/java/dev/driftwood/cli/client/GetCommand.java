@@ -22,8 +22,5 @@ public final class GetCommand implements Runnable {
         String name = object.name();
         DriftwoodClient client = connection.client().withTimeout(ObjectParameter.TRANSFER_WAIT);
         System.out.writeBytes(Replies.require(client.get(name)).body());
-        if (System.out.checkError()) {
-            throw new LabException("cannot write to standard output");
-        }
     }
 }

@@ -59,9 +59,10 @@ public final class PutCommand implements Runnable {
         }
     }
 
+    /** A file that the kernel makes as it is read gives its size as 0. */
     private static BodyPublisher bodyOf(FileChannel in) throws IOException {
         return in.size() == 0
-                ? BodyPublishers.noBody()
+                ? BodyPublishers.ofByteArray(Channels.newInputStream(in).readAllBytes())
                 : BodyPublishers.fromPublisher(
                         BodyPublishers.ofInputStream(() -> Channels.newInputStream(in)), in.size());
     }

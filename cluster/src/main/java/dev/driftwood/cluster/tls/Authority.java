@@ -9,6 +9,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -75,6 +76,9 @@ public final class Authority {
         certificateFile = Files.createDirectories(folder).resolve("ca.pem");
         keyFile = folder.resolve("ca.key");
         if (!Files.exists(certificateFile)) {
+            if (!Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS)) {
+                throw new IOException(keyFile + " has no ca.pem beside it. Copy that from any node, or use another folder");
+            }
             try {
                 found();
             } catch (GeneralSecurityException | OperatorCreationException e) {

@@ -52,6 +52,15 @@ class TlsTest {
     }
 
     @Test
+    void anAuthoritysKeyIsKeptWhenItsCertificateIsMissing() throws IOException {
+        Files.delete(issue("ours", "s0").authority());
+        String key = Files.readString(dir.resolve("ours/ca.key"));
+
+        assertThatThrownBy(() -> issue("ours", "s1")).hasMessageContaining("has no ca.pem");
+        assertThat(dir.resolve("ours/ca.key")).hasContent(key);
+    }
+
+    @Test
     void aCertificateFromAnotherAuthorityIsRefusedBothWays() throws IOException {
         NodeCertificate theirs = issue("theirs", "s1");
         Transport member = start("s0", issue("ours", "s0"));

@@ -28,7 +28,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.ValueSource;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,34 @@ class ClientLibrariesTest {
         String ending = call(language, node, AMPLE, "sample", absent).getFirst();
         assertThat(ending).startsWith("failed ");
         assertThat(InvocationIds.isAtHome(ending.split(" ")[1], "test/größe")).isTrue();
+    }
+
+    @Test
+    void aResendWithEqualArgumentsJoinsItsInvocationHoweverTheyWereBuilt() throws Exception {
+        var forwards = new TreeMap<>(Map.of("key", "test/resent", "line", "once"));
+        var client = DriftwoodClient.of(List.of(cluster.client().url()), cluster.client().token());
+
+        for (Map<String, String> arguments : List.of(forwards, forwards.descendingMap())) {
+            assertThat(client.invoke("append", arguments, "resent").state()).isEqualTo(Invocation.State.SUCCEEDED);
+            assertThat(appendInNode(arguments, "resent")).containsExactly("succeeded resent");
+        }
+        assertThat(cluster.client().get("test/resent").text()).isEqualTo("once\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order-müller", " order", "order ", "..", ""})
+    void anIdThatWouldNotArriveAsItIsIsNeverSent(String id) {
+        var arguments = Map.of("key", "test/never", "line", "never");
+        var client = DriftwoodClient.of(List.of(cluster.client().url()), cluster.client().token());
+
+        assertThatThrownBy(() -> client.invoke("append", arguments, id)).isInstanceOf(IllegalArgumentException.class);
+        assertThat(appendInNode(arguments, id)).containsExactly("Type undefined");
+        assertThat(cluster.client().get("test/never").status()).isEqualTo(404);
+    }
+
+    private static List<String> appendInNode(Map<String, String> arguments, String id) {
+        var nodes = List.of(cluster.client().url());
+        return node(Map.of("nodes", nodes, "token", cluster.client().token(), "name", "append", "calls", List.of(arguments), "id", id));
     }
 
     @Test
