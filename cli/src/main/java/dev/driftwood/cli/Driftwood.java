@@ -107,7 +107,8 @@ public final class Driftwood {
 
     public static void main(String[] args) {
         if (Arrays.stream(args).anyMatch(argument -> argument.contains(UNDECODABLE))) {
-            System.err.println("driftwood: an argument is not text in this locale. Give it in UTF-8, with LC_ALL=C.UTF-8");
+            System.err.println(
+                    "driftwood: an argument is not text in this locale. Give it in UTF-8, with LC_ALL=C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
         }
         int status = commandLine().execute(args);

@@ -28,7 +28,9 @@ class FaithfulCommandsTest {
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             if (exchange.getRequestMethod().equals("PUT")) {
-                saved.put(exchange.getRequestURI().getPath(), new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                saved.put(
+                        exchange.getRequestURI().getPath(),
+                        new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             }
             exchange.getResponseHeaders().add("X-Driftwood-Version", "1");
             exchange.sendResponseHeaders(200, -1);
@@ -68,7 +70,10 @@ class FaithfulCommandsTest {
     }
 
     private Result put(String arguments) {
-        String script = "cd \"$0\" && ./driftwood put --url http://127.0.0.1:%d %s".formatted(node.getAddress().getPort(), arguments);
-        return terminal.run(Tool.of("bash", "-c", script, Checkout.root().toString()), Map.of("DRIFTWOOD_TOKEN", "any", "LC_ALL", "C"));
+        String script = "cd \"$0\" && ./driftwood put --url http://127.0.0.1:%d %s"
+                .formatted(node.getAddress().getPort(), arguments);
+        return terminal.run(
+                Tool.of("bash", "-c", script, Checkout.root().toString()),
+                Map.of("DRIFTWOOD_TOKEN", "any", "LC_ALL", "C"));
     }
 }

@@ -14,7 +14,8 @@ class JsonTextTest {
     void membersAreSortedAtEveryDepthAndListsKeepTheirOrder() {
         var backwards = new TreeMap<>(Map.of("a", 1, "b", 2)).descendingMap();
 
-        assertThat(JsonText.of(Map.of("list", List.of(2, backwards, 1)))).isEqualTo("{\"list\":[2,{\"a\":1,\"b\":2},1]}");
+        assertThat(JsonText.of(Map.of("list", List.of(2, backwards, 1))))
+                .isEqualTo("{\"list\":[2,{\"a\":1,\"b\":2},1]}");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.driftwood.cli.client;
 
-import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

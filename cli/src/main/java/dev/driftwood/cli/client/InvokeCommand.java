@@ -54,7 +54,8 @@ public final class InvokeCommand implements Runnable {
     @Override
     public void run() {
         if (key != null && !key.matches("(?!\\.\\.?$)\\p{Graph}{1,256}")) {
-            throw new LabException("--key takes up to 256 characters of printable ASCII without spaces, and not . or ..");
+            throw new LabException(
+                    "--key takes up to 256 characters of printable ASCII without spaces, and not . or ..");
         }
         runThrough(connection.library());
     }

@@ -77,7 +77,8 @@ public final class Authority {
         keyFile = folder.resolve("ca.key");
         if (!Files.exists(certificateFile)) {
             if (!Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS)) {
-                throw new IOException(keyFile + " has no ca.pem beside it. Copy that from any node, or use another folder");
+                throw new IOException(
+                        keyFile + " has no ca.pem beside it. Copy that from any node, or use another folder");
             }
             try {
                 found();

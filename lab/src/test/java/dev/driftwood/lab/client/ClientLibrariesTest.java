@@ -30,13 +30,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java and the Node.js client, each put through the same trials on a real cluster. */
 class ClientLibrariesTest {
@@ -108,7 +108,8 @@ class ClientLibrariesTest {
     @Test
     void aResendWithEqualArgumentsJoinsItsInvocationHoweverTheyWereBuilt() throws Exception {
         var forwards = new TreeMap<>(Map.of("key", "test/resent", "line", "once"));
-        var client = DriftwoodClient.of(List.of(cluster.client().url()), cluster.client().token());
+        var client = DriftwoodClient.of(
+                List.of(cluster.client().url()), cluster.client().token());
 
         for (Map<String, String> arguments : List.of(forwards, forwards.descendingMap())) {
             assertThat(client.invoke("append", arguments, "resent").state()).isEqualTo(Invocation.State.SUCCEEDED);
@@ -121,7 +122,8 @@ class ClientLibrariesTest {
     @ValueSource(strings = {"order-müller", " order", "order ", "..", ""})
     void anIdThatWouldNotArriveAsItIsIsNeverSent(String id) {
         var arguments = Map.of("key", "test/never", "line", "never");
-        var client = DriftwoodClient.of(List.of(cluster.client().url()), cluster.client().token());
+        var client = DriftwoodClient.of(
+                List.of(cluster.client().url()), cluster.client().token());
 
         assertThatThrownBy(() -> client.invoke("append", arguments, id)).isInstanceOf(IllegalArgumentException.class);
         assertThat(appendInNode(arguments, id)).containsExactly("Type undefined");
@@ -130,7 +132,17 @@ class ClientLibrariesTest {
 
     private static List<String> appendInNode(Map<String, String> arguments, String id) {
         var nodes = List.of(cluster.client().url());
-        return node(Map.of("nodes", nodes, "token", cluster.client().token(), "name", "append", "calls", List.of(arguments), "id", id));
+        return node(Map.of(
+                "nodes",
+                nodes,
+                "token",
+                cluster.client().token(),
+                "name",
+                "append",
+                "calls",
+                List.of(arguments),
+                "id",
+                id));
     }
 
     @Test
