@@ -31,7 +31,7 @@ public interface LoadedFunction {
 
     /**
      * Frees its idle sandboxes now, and its code and initial image as soon as the runs in progress have ended. This is
-     * always safe: a later start or restore loads the function again.
+     * always safe: a later start or restore loads the function for that run alone, within its budget.
      */
     default void unload() {}
 }

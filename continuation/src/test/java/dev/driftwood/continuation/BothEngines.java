@@ -2,6 +2,7 @@ package dev.driftwood.continuation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.run.LoadedCode;
 import dev.driftwood.continuation.run.StartUp;
 import java.lang.foreign.MemorySegment;
@@ -16,10 +17,10 @@ public final class BothEngines implements LoadedFunction {
     private final AtomicInteger turn = new AtomicInteger();
 
     private final List<LoadedCode> codes;
-    private final ByteString image;
+    private final MappedBytes image;
     private final Map<Limits, StartUp> startUps = new ConcurrentHashMap<>();
 
-    BothEngines(List<LoadedCode> codes, ByteString image) {
+    BothEngines(List<LoadedCode> codes, MappedBytes image) {
         this.codes = codes;
         this.image = image;
         try {
@@ -52,11 +53,15 @@ public final class BothEngines implements LoadedFunction {
     }
 
     public ByteString image() {
-        return image;
+        return image.toByteString();
     }
 
     /** Another module with the same code. */
     public BothEngines withImage(ByteString other) {
+        return withImage(MappedBytes.of(other.toByteArray()));
+    }
+
+    public BothEngines withImage(MappedBytes other) {
         return new BothEngines(codes, other);
     }
 

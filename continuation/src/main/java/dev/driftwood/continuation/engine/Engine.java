@@ -28,6 +28,11 @@ public interface Engine {
         /** About how much memory the loaded code keeps, on and off the heap. */
         long footprintBytes();
 
+        /** The part of that which is on the JVM's heap from the start. */
+        default long heapBytes() {
+            return 0;
+        }
+
         /** About how much of the JVM's heap each guest keeps. */
         long heapBytesPerGuest();
 

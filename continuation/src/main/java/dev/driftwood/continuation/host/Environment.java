@@ -14,7 +14,6 @@ import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.memory.Slot;
 import dev.driftwood.continuation.wire.FailureState;
 import dev.driftwood.continuation.wire.OwnedValues;
-import dev.driftwood.continuation.wire.Resource;
 import dev.driftwood.continuation.wire.ViewReference;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;

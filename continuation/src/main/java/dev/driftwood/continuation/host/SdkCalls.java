@@ -8,8 +8,8 @@ import dev.driftwood.continuation.InputLook;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
 import dev.driftwood.continuation.host.Interruption.Failure;
+import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.Range;
-import dev.driftwood.continuation.wire.Resource;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -84,8 +84,10 @@ final class SdkCalls {
         ByteBuffer name = environment.memory.bytes(call.u32(0), call.u32(1)).asByteBuffer();
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
         for (Resource resource : environment.resources) {
-            if (resource.getName().asReadOnlyByteBuffer().equals(name)) {
-                return copyWhatFits(resource.getData(), buffer);
+            if (resource.name().asReadOnlyByteBuffer().equals(name)) {
+                MappedBytes data = resource.data();
+                data.slice(0, (int) Math.min(data.size(), buffer.byteSize())).copyTo(buffer);
+                return data.size();
             }
         }
         return MISSING;

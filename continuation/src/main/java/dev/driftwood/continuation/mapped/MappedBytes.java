@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * such a file back when it needs them. A deleted file's space is freed once its views have been garbage collected.
  */
 public final class MappedBytes {
-    private static final int MAX_HEAP_BYTES = 1 << 20;
+    private static final int MAX_HEAP_BYTES = 64 << 10;
+
+    /** A smaller view counts for this much, since a process may have only so many mappings. */
+    private static final long LEAST_COUNTED_BYTES = 1 << 20;
 
     /** Views take almost no heap, so the collector is asked to look for unused ones each time that this much is mapped. */
     private static final long BYTES_BETWEEN_COLLECTIONS = 4L << 30;
@@ -45,6 +48,11 @@ public final class MappedBytes {
     /** The array is kept, and must not change. */
     public static MappedBytes of(byte[] array) {
         return new MappedBytes(MemorySegment.ofArray(array));
+    }
+
+    /** The memory is kept, and must not change. */
+    public static MappedBytes of(MemorySegment memory) {
+        return new MappedBytes(memory);
     }
 
     /** The file may be deleted afterwards, but must never change. */
@@ -77,13 +85,22 @@ public final class MappedBytes {
         return bytes.toArray(JAVA_BYTE);
     }
 
+    /** To its beginning. */
+    public void copyTo(MemorySegment target) {
+        target.copyFrom(bytes);
+    }
+
     /** A copy on the heap. */
     public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(toByteArray());
     }
 
     public void writeTo(OutputStream out) throws IOException {
-        newInput().transferTo(out);
+        if (size() <= MAX_HEAP_BYTES) {
+            out.write(toByteArray());
+        } else {
+            newInput().transferTo(out);
+        }
     }
 
     public InputStream newInput() {
@@ -116,12 +133,13 @@ public final class MappedBytes {
         if (size <= MAX_HEAP_BYTES) {
             return of(Channels.newInputStream(channel).readAllBytes());
         }
-        long before = MAPPED_BYTES.getAndAdd(size);
-        if (before / BYTES_BETWEEN_COLLECTIONS < (before + size) / BYTES_BETWEEN_COLLECTIONS) {
+        long counted = Math.max(size, LEAST_COUNTED_BYTES);
+        long before = MAPPED_BYTES.getAndAdd(counted);
+        if (before / BYTES_BETWEEN_COLLECTIONS < (before + counted) / BYTES_BETWEEN_COLLECTIONS) {
             System.gc();
         }
         MemorySegment view = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto());
-        CLEANER.register(view.scope(), () -> MAPPED_BYTES.addAndGet(-size));
+        CLEANER.register(view.scope(), () -> MAPPED_BYTES.addAndGet(-counted));
         return new MappedBytes(view);
     }
 
@@ -145,7 +163,7 @@ public final class MappedBytes {
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
-                out = new BufferedOutputStream(Channels.newOutputStream(file), 256 << 10);
+                out = new BufferedOutputStream(Channels.newOutputStream(file), MAX_HEAP_BYTES);
                 start.writeTo(out);
             }
             out.write(from, offset, length);

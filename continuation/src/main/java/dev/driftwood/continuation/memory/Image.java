@@ -2,15 +2,20 @@ package dev.driftwood.continuation.memory;
 
 import static dev.driftwood.continuation.memory.Range.PAGE_BYTES;
 
+import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.continuation.mapped.MessageFields;
 import dev.driftwood.continuation.wire.ImageSegment;
+import dev.driftwood.continuation.wire.ProgramImage;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,29 +53,38 @@ public final class Image implements AutoCloseable {
     private final List<Range> shared;
     private final @Nullable MemoryFile file;
 
-    public Image(List<ImageSegment> segments) {
+    public record Segment(int address, MappedBytes data) {
+        /** Adds it to a serialized {@link ProgramImage}. */
+        public void appendTo(OutputStream image) throws IOException {
+            MessageFields.appendMessage(
+                    image,
+                    ProgramImage.SEGMENTS_FIELD_NUMBER,
+                    ImageSegment.newBuilder().setAddress(address).build().toByteString(),
+                    ImageSegment.DATA_FIELD_NUMBER,
+                    data);
+        }
+    }
+
+    public Image(List<Segment> segments) {
         long end = segments.stream()
-                .mapToLong(segment ->
-                        (long) segment.getAddress() + segment.getData().size())
+                .mapToLong(segment -> (long) segment.address() + segment.data().size())
                 .max()
                 .orElse(0);
         pages = new MemorySegment[(int) Math.ceilDiv(end, PAGE_BYTES)];
         Arrays.fill(pages, ZEROS);
         mapping = new Mapping(end() + Mapping.KERNEL_PAGE_BYTES);
         MemorySegment data = mapping.bytes();
-        for (ImageSegment segment : segments) {
-            int last = Math.ceilDiv(segment.getAddress() + segment.getData().size(), PAGE_BYTES);
-            for (int page = segment.getAddress() / PAGE_BYTES; page < last; page++) {
+        for (Segment segment : segments) {
+            int last = Math.ceilDiv(segment.address() + segment.data().size(), PAGE_BYTES);
+            for (int page = segment.address() / PAGE_BYTES; page < last; page++) {
                 pages[page] = data.asSlice((long) page * PAGE_BYTES, PAGE_BYTES);
             }
         }
         shared = longestDenseRanges(pages);
         file = shared.isEmpty() ? null : new MemoryFile(end());
         shared.forEach(range -> mapping.share(Objects.requireNonNull(file), range));
-        for (ImageSegment segment : segments) {
-            segment.getData()
-                    .copyTo(data.asSlice(segment.getAddress(), segment.getData().size())
-                            .asByteBuffer());
+        for (Segment segment : segments) {
+            segment.data().copyTo(data.asSlice(segment.address()));
         }
     }
 
@@ -99,12 +113,20 @@ public final class Image implements AutoCloseable {
         return (long) pages.length * PAGE_BYTES;
     }
 
-    public long footprintBytes() {
-        long dataPages = LongStream.range(0, pages.length)
-                .map(index -> index * PAGE_BYTES)
-                .filter(page -> hasData(page) || isShared(page))
-                .count();
-        return (long) pages.length * HEAP_BYTES_PER_PAGE + dataPages * (PAGE_BYTES + HEAP_BYTES_PER_DATA_PAGE);
+    /** The most that an image of these segments takes. A stretch that is dense enough to be shared counts whole. */
+    public static long footprintOf(List<Segment> segments) {
+        var withData = new BitSet();
+        for (Segment segment : segments) {
+            int end = Math.ceilDiv(segment.address() + segment.data().size(), PAGE_BYTES);
+            withData.set(segment.address() / PAGE_BYTES, end);
+        }
+        int step = (int) (Mapping.KERNEL_PAGE_BYTES / PAGE_BYTES);
+        long dataPages = 0;
+        for (int first = 0; first < withData.length(); first += step) {
+            int count = withData.get(first, first + step).cardinality();
+            dataPages += 2 * count >= step ? step : count;
+        }
+        return (long) withData.length() * HEAP_BYTES_PER_PAGE + dataPages * (PAGE_BYTES + HEAP_BYTES_PER_DATA_PAGE);
     }
 
     /** No slot may use it afterwards. */

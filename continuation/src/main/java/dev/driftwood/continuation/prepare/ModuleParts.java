@@ -6,30 +6,36 @@ import dev.driftwood.continuation.binary.BinaryModule;
 import dev.driftwood.continuation.binary.Decoder;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.continuation.mapped.MappedDecoder;
+import dev.driftwood.continuation.mapped.MessageFields;
+import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.memory.Range;
-import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.continuation.wire.ProgramImage;
 import dev.driftwood.continuation.wire.Resource;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import run.endive.wasm.types.SectionId;
 
 /**
  * A module taken apart into its code and its image. Preparing and compiling take up to minutes and depend only on the code,
  * so modules that differ only in their data or their resources, as two scripts on one interpreter do, share that work.
  *
- * <p>This reads untrusted modules inside a node. It takes linear time, and keeps only the image on the heap.
+ * <p>This reads untrusted modules inside a node. It takes linear time, and keeps neither part on the heap.
  */
 public final class ModuleParts {
     private static final ByteString RESOURCE_PREFIX = ByteString.copyFromUtf8("driftwood.resource.");
     private static final int HEADER_BYTES = 8;
-    private static final int MAX_SECTION_HEAD_BYTES = 6;
+
+    private static final int MAX_NAME_BYTES = 1024;
     private static final int MAX_RESOURCES = 256;
     private static final int MAX_DATA_SEGMENTS = 100_000;
 
@@ -41,30 +47,31 @@ public final class ModuleParts {
     private static final int I32_CONST = 0x41;
     private static final int END = 0x0B;
 
-    private final ProgramImage.Builder image = ProgramImage.newBuilder();
+    private final MappedBytes image;
     private final MappedBytes code;
     private long initialMemoryBytes = -1;
+    private final Set<ByteString> resourceNames = new HashSet<>();
+    private int segments;
+    private long dataBytes;
     private int lastRank = -1;
     private OptionalInt declaredSegments = OptionalInt.empty();
 
-    private ModuleParts(MappedBytes wasm) throws InvalidModuleException, IOException {
+    private ModuleParts(MappedBytes wasm) throws IOException {
         var kept = new ArrayList<>(List.of(wasm.slice(0, HEADER_BYTES)));
-        for (int start = HEADER_BYTES, end; start < wasm.size(); start = end) {
-            var head = new Decoder(wasm.slice(start, Math.min(MAX_SECTION_HEAD_BYTES, wasm.size() - start))
-                    .toByteString());
-            int id = head.u8();
-            requireInOrder(id);
-            int length = head.u32();
-            end = start + head.position() + length;
-            if (id == SectionId.CODE
-                    || !moveToImage(
-                            id, new Decoder(wasm.slice(end - length, length).toByteString()))) {
-                kept.add(wasm.slice(start, end - start));
+        image = MappedBytes.writtenBy(out -> {
+            var in = new MappedDecoder(wasm);
+            in.bytes(HEADER_BYTES);
+            while (in.hasMore()) {
+                int start = in.position();
+                int id = in.u8();
+                requireInOrder(id);
+                if (!moveToImage(id, new MappedDecoder(in.sized()), out)) {
+                    kept.add(wasm.slice(start, in.position() - start));
+                }
             }
-        }
+        });
         Decoder.require(
-                declaredSegments.orElse(image.getSegmentsCount()) == image.getSegmentsCount(),
-                "it has not as many data segments as it declares");
+                declaredSegments.orElse(segments) == segments, "it has not as many data segments as it declares");
         code = MappedBytes.writtenBy(out -> {
             for (MappedBytes section : kept) {
                 section.writeTo(out);
@@ -83,6 +90,8 @@ public final class ModuleParts {
     public static ModuleParts of(StrippedModule module) throws InvalidModuleException {
         try {
             return new ModuleParts(module.wasm());
+        } catch (StrippedModule.Refusal refusal) {
+            throw new InvalidModuleException(String.valueOf(refusal.getMessage()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (IllegalArgumentException e) {
@@ -95,19 +104,22 @@ public final class ModuleParts {
         return code;
     }
 
-    public int imageBytes() {
-        return image.build().getSerializedSize();
+    /** Of the pages that its data is on. */
+    public long dataBytes() {
+        return dataBytes;
     }
 
     /** A serialized {@link ProgramImage}. */
-    public ByteString image() {
-        return image.build().toByteString();
+    public MappedBytes image() {
+        return image;
     }
 
     /** Makes the whole prepared module from the prepared {@link #code}. Messages merge when they are concatenated. */
     public byte[] joinTo(MappedBytes preparedCode) {
-        ByteString rest =
-                PreparedModule.newBuilder().setProgramImage(image()).build().toByteString();
+        ByteString rest = PreparedModule.newBuilder()
+                .setProgramImage(image.toByteString())
+                .build()
+                .toByteString();
         return preparedCode.toByteString().concat(rest).toByteArray();
     }
 
@@ -120,15 +132,15 @@ public final class ModuleParts {
     }
 
     /** Returns false for a section that belongs to the code. */
-    private boolean moveToImage(int id, Decoder section) throws InvalidModuleException {
+    private boolean moveToImage(int id, MappedDecoder section, OutputStream out) throws IOException {
         switch (id) {
-            case SectionId.DATA -> readData(section);
+            case SectionId.DATA -> readData(section, out);
             case SectionId.DATA_COUNT -> {
                 declaredSegments = OptionalInt.of(section.u32());
                 Decoder.require(!section.hasMore(), "its count of data segments is malformed");
             }
             case SectionId.CUSTOM -> {
-                return readResource(section);
+                return readResource(section, out);
             }
             case SectionId.MEMORY -> {
                 if (section.u32() > 0) {
@@ -144,44 +156,51 @@ public final class ModuleParts {
         return true;
     }
 
-    private boolean readResource(Decoder section) throws InvalidModuleException {
-        ByteString fullName = section.name();
+    private boolean readResource(MappedDecoder section, OutputStream out) throws IOException {
+        MappedBytes storedName = section.sized();
+        require(
+                storedName.size() <= MAX_NAME_BYTES,
+                "the name of one of its sections has over " + MAX_NAME_BYTES + " bytes");
+        ByteString fullName = storedName.toByteString();
+        Decoder.require(fullName.isValidUtf8(), "a name is not UTF-8");
         if (!fullName.startsWith(RESOURCE_PREFIX)) {
             return false;
         }
         ByteString name = fullName.substring(RESOURCE_PREFIX.size());
-        require(image.getResourcesCount() < MAX_RESOURCES, "it has more than " + MAX_RESOURCES + " resources");
-        require(
-                image.getResourcesList().stream()
-                        .noneMatch(other -> other.getName().equals(name)),
-                "two of its resources have the same name");
-        image.addResources(Resource.newBuilder().setName(name).setData(section.rest()));
+        require(resourceNames.size() < MAX_RESOURCES, "it has more than " + MAX_RESOURCES + " resources");
+        require(resourceNames.add(name), "two of its resources have the same name");
+        MessageFields.appendMessage(
+                out,
+                ProgramImage.RESOURCES_FIELD_NUMBER,
+                Resource.newBuilder().setName(name).build().toByteString(),
+                Resource.DATA_FIELD_NUMBER,
+                section.rest());
         return true;
     }
 
-    private void readData(Decoder section) throws InvalidModuleException {
-        int count = section.u32();
-        require(count <= MAX_DATA_SEGMENTS, "it has more than " + MAX_DATA_SEGMENTS + " data segments");
+    private void readData(MappedDecoder section, OutputStream out) throws IOException {
+        segments = section.u32();
+        require(segments <= MAX_DATA_SEGMENTS, "it has more than " + MAX_DATA_SEGMENTS + " data segments");
         var pagesWithData = new BitSet();
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < segments; i++) {
             long address = readAddress(section);
-            ByteString data = section.sized();
+            MappedBytes data = section.sized();
             long end = address + data.size();
             require(
                     initialMemoryBytes >= 0,
                     "it has data but no memory of its own; a function may not import its memory");
             require(end <= Math.min(initialMemoryBytes, Integer.MAX_VALUE), "a data segment lies outside its memory");
             pagesWithData.set((int) (address / Range.PAGE_BYTES), (int) Math.ceilDiv(end, Range.PAGE_BYTES));
-            image.addSegments(
-                    ImageSegment.newBuilder().setAddress((int) address).setData(data));
+            new Image.Segment((int) address, data).appendTo(out);
         }
         require(!section.hasMore(), "it is not valid WebAssembly: its data section is longer than its segments");
+        dataBytes = (long) pagesWithData.cardinality() * Range.PAGE_BYTES;
         require(
-                pagesWithData.cardinality() <= MAX_DATA_PAGE_BYTES / Range.PAGE_BYTES,
+                dataBytes <= MAX_DATA_PAGE_BYTES,
                 "its data is scattered over more than " + (MAX_DATA_PAGE_BYTES >> 20) + " MiB of pages");
     }
 
-    private static long readAddress(Decoder section) throws InvalidModuleException {
+    private static long readAddress(MappedDecoder section) throws IOException {
         int kind = section.u32();
         require(kind != PASSIVE_SEGMENT, "it has passive data segments; build it without threads");
         require(kind == ACTIVE_SEGMENT || (kind == 2 && section.u32() == 0), "it has data for a second memory");
@@ -191,9 +210,9 @@ public final class ModuleParts {
         return address;
     }
 
-    private static void require(boolean condition, String otherwise) throws InvalidModuleException {
+    private static void require(boolean condition, String otherwise) throws IOException {
         if (!condition) {
-            throw new InvalidModuleException(otherwise);
+            throw new StrippedModule.Refusal(otherwise);
         }
     }
 }

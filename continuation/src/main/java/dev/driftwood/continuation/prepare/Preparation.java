@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
@@ -49,8 +50,6 @@ public final class Preparation {
 
     /** About its share of the time. */
     private static final int PERCENT_FOR_REWRITING = 30;
-
-    private static final int DIGEST_PIECE_BYTES = 64 << 10;
 
     private static final String MODULE = "module.wasm";
     private static final String PAUSABLE = "pausable.wasm";
@@ -197,10 +196,17 @@ public final class Preparation {
     }
 
     public static ByteString sha256(MappedBytes bytes) {
+        return sha256(ByteString.EMPTY, bytes);
+    }
+
+    /** Of the two, one after the other. */
+    public static ByteString sha256(ByteString start, MappedBytes bytes) {
         MessageDigest digest = newSha256();
-        for (int from = 0; from < bytes.size(); from += DIGEST_PIECE_BYTES) {
-            digest.update(bytes.slice(from, Math.min(DIGEST_PIECE_BYTES, bytes.size() - from))
-                    .toByteArray());
+        digest.update(start.toByteArray());
+        try {
+            bytes.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+        } catch (IOException e) {
+            throw new AssertionError("a digest takes any bytes", e);
         }
         return ByteString.copyFrom(digest.digest());
     }

@@ -31,7 +31,7 @@ public record StrippedModule(MappedBytes wasm, ByteString sha256) {
     private static final int MAX_SECTIONS = 1000;
 
     /** Carries the reason out of the code that writes. */
-    private static final class Refusal extends IOException {
+    static final class Refusal extends IOException {
         Refusal(String reason) {
             super(reason);
         }

@@ -81,7 +81,7 @@ public final class FunctionRuntime {
     }
 
     private LoadedCode unchecked(PreparedCode code) throws InvalidModuleException {
-        return new LoadedCode(code.module(), codeOf(code, _ -> {}), engine, writtenPages, idle);
+        return new LoadedCode(code, codeOf(code, _ -> {}), engine, writtenPages, idle);
     }
 
     /**
@@ -94,6 +94,10 @@ public final class FunctionRuntime {
         try {
             return MappedBytes.writtenBy(out -> {
                 code.module().writeTo(out);
+                MessageFields.append(out, PreparedModule.PROGRAM_IMAGE_FIELD_NUMBER, code.ownImage());
+                for (var names = code.functionNames().iterator(); names.hasNext(); ) {
+                    MessageFields.append(out, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER, names.next());
+                }
                 MessageFields.appendMapEntry(out, PreparedModule.COMPILED_FIELD_NUMBER, engine.name(), compiled);
             });
         } catch (IOException e) {

@@ -1,7 +1,5 @@
 package dev.driftwood.continuation.run;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
@@ -10,9 +8,7 @@ import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.memory.WrittenPages;
-import dev.driftwood.continuation.wire.PreparedModule;
 import dev.driftwood.continuation.wire.ProgramImage;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * code is loaded while one of those functions is, so the JVM engine also warms it up only once. Thread-safe.
  */
 public final class LoadedCode {
-    private final PreparedModule module;
+    /** Code is in files, or is loaded as it is called, so very long code counts only for this much. */
+    private static final long MOST_COUNTED_BYTES = 32 << 20;
+
+    final PreparedCode prepared;
+
     private final MappedBytes compiled;
     private final Engine engine;
     private final WrittenPages writtenPages;
@@ -30,8 +30,8 @@ public final class LoadedCode {
     private int pools;
 
     LoadedCode(
-            PreparedModule module, MappedBytes compiled, Engine engine, WrittenPages writtenPages, IdleSandboxes idle) {
-        this.module = module;
+            PreparedCode prepared, MappedBytes compiled, Engine engine, WrittenPages writtenPages, IdleSandboxes idle) {
+        this.prepared = prepared;
         this.compiled = compiled;
         this.engine = engine;
         this.writtenPages = writtenPages;
@@ -45,24 +45,33 @@ public final class LoadedCode {
     }
 
     /** The image that was prepared with the code. It is empty if the code was prepared alone. */
-    public ByteString ownImage() {
-        return module.getProgramImage();
+    public MappedBytes ownImage() {
+        return prepared.ownImage();
     }
 
     /** @param image a serialized {@link ProgramImage} of a module with this code, which must not come from a client */
-    public LoadedFunction withImage(ByteString image) throws InvalidModuleException {
-        return program(image);
+    public LoadedFunction withImage(MappedBytes image) throws InvalidModuleException {
+        return withImage(image, Supervisor.UNBOUNDED);
+    }
+
+    /**
+     * @param image is not copied
+     * @param keeper pays for the code and the laid-out image that the function's runs share, for as long as those exist.
+     *     While it refuses, and once the function is unloaded, each run loads them for itself, and pays for that
+     */
+    public LoadedFunction withImage(MappedBytes image, Supervisor keeper) throws InvalidModuleException {
+        return program(image, keeper);
     }
 
     /**
      * Runs the program until it first looks at its inputs or at an object, and makes that state its image. Call it on a
      * guest thread. The new image must be run only under limits that are no tighter than these.
      */
-    public StartUp captureStartUp(ByteString image, Limits limits, Supervisor supervisor)
+    public StartUp captureStartUp(MappedBytes image, Limits limits, Supervisor supervisor)
             throws InvalidModuleException {
-        Program program = program(image);
+        Program program = program(image, Supervisor.UNBOUNDED);
         try {
-            return StartUp.capture(program, image, limits, supervisor);
+            return StartUp.capture(program, limits, supervisor);
         } finally {
             program.unload();
         }
@@ -84,19 +93,22 @@ public final class LoadedCode {
         }
     }
 
-    private Program program(ByteString serialized) throws InvalidModuleException {
-        ProgramImage image;
+    /** @param whenFreed is run once the pool's code and image have been freed */
+    SandboxPool newPool(StoredImage image, Runnable whenFreed) throws InvalidModuleException {
+        return new SandboxPool(this, new Image(image.segments()), writtenPages, idle, whenFreed);
+    }
+
+    private Program program(MappedBytes serialized, Supervisor keeper) throws InvalidModuleException {
+        Engine.Code loaded = acquire();
         try {
-            CodedInputStream input = serialized.newCodedInput();
-            input.enableAliasing(true);
-            image = ProgramImage.parseFrom(input);
-        } catch (IOException e) {
+            var image = new StoredImage(serialized);
+            long offHeapBytes = Math.min(loaded.footprintBytes() - loaded.heapBytes(), MOST_COUNTED_BYTES)
+                    + Image.footprintOf(image.segments());
+            return new Program(this, image, new Program.Footprint(loaded.heapBytes(), offHeapBytes), keeper);
+        } catch (IllegalArgumentException e) {
             throw new InvalidModuleException("its image is damaged", e);
+        } finally {
+            release();
         }
-        return new Program(
-                module,
-                image,
-                serialized,
-                () -> new SandboxPool(this, new Image(image.getSegmentsList()), writtenPages, idle));
     }
 }

@@ -8,20 +8,33 @@ import dev.driftwood.continuation.wire.PreparedModule;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A {@link PreparedModule} whose code has been left off the heap.
  *
- * @param module lacks the two other fields
+ * @param module lacks the other fields, its image and its functions' names
  */
-record PreparedCode(PreparedModule module, MappedBytes wasm, Map<String, MappedBytes> compiled) {
+record PreparedCode(
+        MappedBytes whole,
+        PreparedModule module,
+        MappedBytes ownImage,
+        MappedBytes wasm,
+        Map<String, MappedBytes> compiled) {
     static PreparedCode parse(MappedBytes prepared) throws InvalidModuleException {
         PreparedCode code;
         try {
             var fields = new MessageFields(
-                    prepared, Set.of(PreparedModule.WASM_FIELD_NUMBER, PreparedModule.COMPILED_FIELD_NUMBER));
+                    prepared,
+                    Set.of(
+                            PreparedModule.WASM_FIELD_NUMBER,
+                            PreparedModule.COMPILED_FIELD_NUMBER,
+                            PreparedModule.PROGRAM_IMAGE_FIELD_NUMBER),
+                    Set.of(PreparedModule.FUNCTION_NAMES_FIELD_NUMBER));
             code = new PreparedCode(
+                    prepared,
                     PreparedModule.parseFrom(fields.rest()),
+                    fields.bytes(PreparedModule.PROGRAM_IMAGE_FIELD_NUMBER),
                     fields.bytes(PreparedModule.WASM_FIELD_NUMBER),
                     fields.map(PreparedModule.COMPILED_FIELD_NUMBER));
         } catch (IOException e) {
@@ -32,5 +45,10 @@ record PreparedCode(PreparedModule module, MappedBytes wasm, Map<String, MappedB
                     + ", and this release reads " + Preparation.FORMAT + "; deploy it again");
         }
         return code;
+    }
+
+    /** By index. It is empty where the author left no name. */
+    Stream<MappedBytes> functionNames() {
+        return MessageFields.each(whole, PreparedModule.FUNCTION_NAMES_FIELD_NUMBER);
     }
 }

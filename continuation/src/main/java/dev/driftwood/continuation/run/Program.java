@@ -15,16 +15,21 @@ import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.host.Environment;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Imports;
+import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.MemoryRefused;
+import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.wire.OwnedValues;
+import dev.driftwood.continuation.wire.PausedRun;
 import dev.driftwood.continuation.wire.PreparedModule;
-import dev.driftwood.continuation.wire.ProgramImage;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,87 +41,110 @@ final class Program implements LoadedFunction {
     /** Of the code and the image together. A continuation makes sense only with both. */
     final ByteString hash;
 
-    final ProgramImage image;
+    final StoredImage image;
     final List<HostFunction> imports = new ArrayList<>();
     final long initialBytes;
     final long maximumBytes;
-    private final List<String> functionNames;
 
-    private final Loader loader;
-    private final long footprintBytes;
+    private final LoadedCode code;
+    private final Footprint footprint;
+    private final Supervisor keeper;
 
-    /** Null while the function is unloaded. */
-    private volatile @Nullable SandboxPool sandboxes;
+    /** What its runs share. Null while the keeper has no room for that, and once the function is unloaded. */
+    private volatile @Nullable SandboxPool shared;
 
-    /** Loads the module's code and lays out its image. */
-    interface Loader {
-        SandboxPool load() throws InvalidModuleException;
-    }
+    private boolean isUnloaded;
 
-    Program(PreparedModule module, ProgramImage image, ByteString serializedImage, Loader loader)
-            throws InvalidModuleException {
-        hash = Preparation.sha256(module.getHash().concat(serializedImage));
+    /** Of its loaded code and its laid-out image. */
+    record Footprint(long heapBytes, long offHeapBytes) {}
+
+    Program(LoadedCode code, StoredImage image, Footprint footprint, Supervisor keeper) throws InvalidModuleException {
+        PreparedModule module = code.prepared.module();
+        hash = Preparation.sha256(module.getHash(), image.bytes);
+        this.code = code;
         this.image = image;
-        functionNames = module.getFunctionNamesList();
+        this.footprint = footprint;
+        this.keeper = keeper;
         for (String name : module.getImportsList()) {
             imports.add(Imports.find(name)
                     .orElseThrow(
                             () -> new InvalidModuleException("it imports " + name + ", which this release lacks")));
         }
         initialBytes = image.hasStartUp()
-                ? image.getStartUp().getPages().getMemoryBytes()
+                ? image.startUp().getPages().getMemoryBytes()
                 : (long) module.getInitialPages() * Host.WASM_PAGE_BYTES;
         maximumBytes = (long) module.getMaximumPages() * Host.WASM_PAGE_BYTES;
-        this.loader = loader;
-        footprintBytes = module.getSerializedSize()
-                - module.getProgramImage().size()
-                + serializedImage.size()
-                + loaded().footprintBytes();
+        tryToShare();
     }
 
     @Override
     public long footprintBytes() {
-        return footprintBytes;
+        return footprint.heapBytes + footprint.offHeapBytes;
     }
 
     @Override
     public synchronized void unload() {
-        SandboxPool pool = sandboxes;
+        isUnloaded = true;
+        SandboxPool pool = shared;
         if (pool != null) {
-            sandboxes = null;
+            shared = null;
             pool.close();
         }
     }
 
-    /** Throws {@link MemoryRefused} if the function was unloaded, and this node now has no room to load it again. */
-    Sandbox takeSandbox() {
+    /** Throws {@link MemoryRefused} if the run must load the function for itself, and has no room for that. */
+    Sandbox takeSandbox(Reservation run) {
         try {
-            SandboxPool pool = sandboxes;
+            SandboxPool pool = shared;
+            pool = pool == null ? tryToShare() : pool;
             Sandbox sandbox = pool == null ? null : pool.take();
-            while (sandbox == null) {
-                sandbox = loaded().take();
-            }
-            return sandbox;
+            return sandbox == null ? loadFor(run) : sandbox;
         } catch (InvalidModuleException _) {
             // It has loaded before, so the module is not at fault.
             throw new MemoryRefused();
         }
     }
 
-    private synchronized SandboxPool loaded() throws InvalidModuleException {
-        SandboxPool pool = sandboxes;
-        if (pool == null) {
-            pool = loader.load();
-            sandboxes = pool;
+    private synchronized @Nullable SandboxPool tryToShare() throws InvalidModuleException {
+        long bytes = footprintBytes();
+        if (shared == null && !isUnloaded && keeper.tryReserve(bytes)) {
+            try {
+                shared = code.newPool(image, () -> keeper.release(bytes));
+            } finally {
+                if (shared == null) {
+                    keeper.release(bytes);
+                }
+            }
         }
-        return pool;
+        return shared;
+    }
+
+    /** The code and the image go with the sandbox. */
+    private Sandbox loadFor(Reservation run) throws InvalidModuleException {
+        run.takeOnHeap(footprint.heapBytes);
+        run.take(footprint.offHeapBytes);
+        SandboxPool own = code.newPool(image, () -> {});
+        try {
+            return Objects.requireNonNull(own.take());
+        } finally {
+            own.close();
+        }
     }
 
     /** One line for each function, innermost first. */
     String describeStack(List<Integer> functions) {
         var lines = new StringBuilder();
-        for (int function : functions.subList(0, Math.min(functions.size(), MAX_FRAMES_SHOWN))) {
-            String name = function < functionNames.size() ? functionNames.get(function) : "";
+        List<Integer> shown = functions.subList(0, Math.min(functions.size(), MAX_FRAMES_SHOWN));
+        var names = new HashMap<Integer, String>();
+        Iterator<MappedBytes> all = code.prepared.functionNames().iterator();
+        for (int function = 0; all.hasNext(); function++) {
+            MappedBytes name = all.next();
+            if (shown.contains(function)) {
+                names.put(function, name.toByteString().toStringUtf8());
+            }
+        }
+        for (int function : shown) {
+            String name = names.getOrDefault(function, "");
             lines.append("    at ")
                     .append(name.isEmpty() ? "function " + function : name)
                     .append('\n');
@@ -129,11 +157,19 @@ final class Program implements LoadedFunction {
         if (!image.hasStartUp()) {
             return begin(Environment.atStart(inputs), limits, supervisor, Run::start);
         }
-        OwnedValues owned = Environment.afterStartUp(image.getStartUp().getOwned(), inputs);
-        return begin(owned, limits, supervisor, run -> {
-            Capture.loadRegisters(run, image.getStartUp());
-            return run.carryOn();
-        });
+        var parsing = new Reservation(supervisor);
+        try {
+            parsing.takeOnHeap(image.bytesToParse());
+            PausedRun startUp = image.startUp();
+            return begin(Environment.afterStartUp(startUp.getOwned(), inputs), limits, supervisor, run -> {
+                Capture.loadRegisters(run, startUp);
+                return run.carryOn();
+            });
+        } catch (MemoryRefused _) {
+            return Step.Abandoned.OUT_OF_BUDGET;
+        } finally {
+            parsing.giveBack(parsing.held());
+        }
     }
 
     /** Yields at the end of the start-up, unless that fails. */

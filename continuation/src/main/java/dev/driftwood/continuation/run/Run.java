@@ -64,12 +64,11 @@ final class Run {
         Sandbox taken = null;
         try {
             reservation.take(memoryBytes);
-            sandbox = taken = program.takeSandbox();
+            sandbox = taken = program.takeSandbox(reservation);
             reservation.takeOnHeap(sandbox.heapBytes());
             sandbox.lendTo(this);
             sandbox.growTo(memoryBytes);
-            environment =
-                    new Environment(owned, views, program.image.getResourcesList(), limits, sandbox.slot, reservation);
+            environment = new Environment(owned, views, program.image.resources, limits, sandbox.slot, reservation);
         } catch (RuntimeException | Error e) {
             release(taken);
             throw e;

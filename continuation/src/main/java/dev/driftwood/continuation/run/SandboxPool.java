@@ -19,21 +19,19 @@ final class SandboxPool {
     private final Image image;
     private final WrittenPages writtenPages;
     private final IdleSandboxes idle;
+    private final Runnable whenFreed;
 
     private int references = 1;
     private volatile boolean closed;
 
-    SandboxPool(LoadedCode shared, Image image, WrittenPages writtenPages, IdleSandboxes idle)
+    SandboxPool(LoadedCode shared, Image image, WrittenPages writtenPages, IdleSandboxes idle, Runnable whenFreed)
             throws InvalidModuleException {
         this.shared = shared;
         this.code = shared.acquire();
         this.image = image;
         this.writtenPages = writtenPages;
         this.idle = idle;
-    }
-
-    long footprintBytes() {
-        return code.footprintBytes() + image.footprintBytes();
+        this.whenFreed = whenFreed;
     }
 
     /** Returns null if the pool has been closed and its code has been freed. */
@@ -85,6 +83,7 @@ final class SandboxPool {
         if (--references == 0) {
             image.close();
             shared.release();
+            whenFreed.run();
         }
     }
 }

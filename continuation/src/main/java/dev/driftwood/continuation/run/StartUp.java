@@ -1,20 +1,20 @@
 package dev.driftwood.continuation.run;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.continuation.memory.Image;
 import dev.driftwood.continuation.wire.ChangedRange;
-import dev.driftwood.continuation.wire.ImageSegment;
 import dev.driftwood.continuation.wire.Pages;
 import dev.driftwood.continuation.wire.PausedRun;
 import dev.driftwood.continuation.wire.ProgramImage;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Optional;
 
 /**
@@ -36,11 +36,12 @@ import java.util.Optional;
  * @param image a serialized {@link ProgramImage}, which is the one that was given if there is a problem
  * @param problem why the start-up was not captured
  */
-public record StartUp(ByteString image, Optional<String> problem) {
+public record StartUp(MappedBytes image, Optional<String> problem) {
     /** Of pages, scratch files and output. Every node that runs the function fetches these, and keeps them in memory. */
     static final int MAX_BYTES = 32 << 20;
 
-    static StartUp capture(Program program, ByteString given, Limits limits, Supervisor supervisor) {
+    static StartUp capture(Program program, Limits limits, Supervisor supervisor) {
+        MappedBytes given = program.image.bytes;
         return switch (program.runStartUp(limits, supervisor)) {
             case Step.Yielded(var _, var rest) -> {
                 try (rest) {
@@ -57,39 +58,41 @@ public record StartUp(ByteString image, Optional<String> problem) {
         };
     }
 
-    private static StartUp notCaptured(ByteString given, String why) {
+    private static StartUp notCaptured(MappedBytes given, String why) {
         return new StartUp(given, Optional.of(why));
     }
 
-    private static ByteString imageOf(Program program, Paused paused) {
+    private static MappedBytes imageOf(Program program, Paused paused) {
         PausedRun run = paused.value();
         if (run.getOwned().getLooksCount() > 0 || run.getOwned().getEffects() > 0) {
             throw new IllegalStateException("a start-up has seen something that differs between calls");
         }
-        ProgramImage.Builder image = program.image.toBuilder();
-        for (ChangedRange range : run.getPages().getChangedList()) {
-            MemorySegment pages = paused.memory().asSlice(range.getAddress(), range.getLength());
-            image.addSegments(ImageSegment.newBuilder()
-                    .setAddress((int) range.getAddress())
-                    .setData(UnsafeByteOperations.unsafeWrap(pages.toArray(ValueLayout.JAVA_BYTE))));
+        var rest = ProgramImage.newBuilder()
+                .setStartUp(run.toBuilder()
+                        .setPages(
+                                Pages.newBuilder().setMemoryBytes(run.getPages().getMemoryBytes()))
+                        .clearLimits()
+                        .clearCpuNanos());
+        try {
+            // Messages merge when they are concatenated.
+            return MappedBytes.writtenBy(out -> {
+                program.image.bytes.writeTo(out);
+                for (ChangedRange range : run.getPages().getChangedList()) {
+                    MemorySegment pages = paused.memory().asSlice(range.getAddress(), range.getLength());
+                    new Image.Segment((int) range.getAddress(), MappedBytes.of(pages)).appendTo(out);
+                }
+                writeCanonically(rest.build(), out);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        image.setStartUp(run.toBuilder()
-                .setPages(Pages.newBuilder().setMemoryBytes(run.getPages().getMemoryBytes()))
-                .clearLimits()
-                .clearCpuNanos());
-        return canonicalBytesOf(image.build());
     }
 
     /** Deploying a module again, on any node and either engine, then gives an image with the same hash. */
-    private static ByteString canonicalBytesOf(ProgramImage image) {
-        byte[] bytes = new byte[image.getSerializedSize()];
-        CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    private static void writeCanonically(ProgramImage image, OutputStream file) throws IOException {
+        CodedOutputStream out = CodedOutputStream.newInstance(file);
         out.useDeterministicSerialization();
-        try {
-            image.writeTo(out);
-        } catch (IOException e) {
-            throw new AssertionError("the array has the message's size", e);
-        }
-        return UnsafeByteOperations.unsafeWrap(bytes);
+        image.writeTo(out);
+        out.flush();
     }
 }

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,6 +46,9 @@ final class CodeStore implements CodeCollector.CodeObjects {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     /** A read has the patience for each piece of this size, so that a large module can cross a slow link. */
     private static final int PIECE_BYTES = 2 << 20;
+
+    /** For the pieces of all reads together. A read waits for its share. */
+    private final Semaphore bufferBytes = new Semaphore(8 * PIECE_BYTES, true);
 
     private final ObjectStore store;
     private final MapCache maps;
@@ -124,9 +128,11 @@ final class CodeStore implements CodeCollector.CodeObjects {
     }
 
     private MappedBytes read(StoredCode.Copy copy, int size) {
+        int pieceBytes = Math.min(PIECE_BYTES, size);
+        bufferBytes.acquireUninterruptibly(pieceBytes);
         try (var reader = store.reader(ObjectName.system(copy.getKey()), copy.getVersion())) {
             return MappedBytes.writtenBy(out -> {
-                byte[] piece = new byte[Math.min(PIECE_BYTES, size)];
+                byte[] piece = new byte[pieceBytes];
                 for (int offset = 0; offset < size; offset += PIECE_BYTES) {
                     int length = Math.min(PIECE_BYTES, size - offset);
                     reader.read(offset, ByteBuffer.wrap(piece, 0, length).slice(), Deadline.after(PATIENCE));
@@ -135,6 +141,8 @@ final class CodeStore implements CodeCollector.CodeObjects {
             });
         } catch (IOException e) {
             throw new StoreException.Unavailable("this node has no room for the code: " + e.getMessage(), e);
+        } finally {
+            bufferBytes.release(pieceBytes);
         }
     }
 

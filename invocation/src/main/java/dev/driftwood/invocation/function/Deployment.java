@@ -77,10 +77,10 @@ public final class Deployment {
         AwaitedPart code = services.preparer().await(parts.code(), draft.getVersion(), progress);
         FunctionRecord.Builder record = draft.toBuilder();
         AwaitedPart image;
-        try (var memory = new DeploymentMemory(services.memory())) {
+        try {
             services.nativeBuilds().build(code.hash(), progress, deadline);
             progress.accept(new Progress(Stage.STARTING_UP, "Running its start-up"));
-            StartUp startUp = captureStartUp(code, memory);
+            StartUp startUp = captureStartUp(code);
             startUp.problem()
                     .ifPresent(
                             why -> record.setStartUpError(why.substring(0, Math.min(why.length(), MAX_ERROR_CHARS))));
@@ -94,14 +94,19 @@ public final class Deployment {
         return takeOver(record.build(), image, progress);
     }
 
-    private StartUp captureStartUp(AwaitedPart code, DeploymentMemory memory) {
-        if (!memory.tryReserve(parts.imageBytes())) {
-            throw new StoreException.Unavailable("this node cannot spare the memory for a deployment now", null);
-        }
+    private StartUp captureStartUp(AwaitedPart code) {
         try {
             LoadedCode loaded = services.modules().loadCode(code.hash()).code();
             Limits limits = Functions.limitsOf(draft.getCode());
-            return services.starters().call(() -> loaded.captureStartUp(parts.image(), limits, memory));
+            return services.starters().call(() -> {
+                try (var memory = new DeploymentMemory(services.memory())) {
+                    if (!memory.tryReserve(parts.dataBytes())) {
+                        throw new StoreException.Unavailable(
+                                "this node cannot spare the memory for a deployment now", null);
+                    }
+                    return loaded.captureStartUp(parts.image(), limits, memory);
+                }
+            });
         } catch (InvalidModuleException e) {
             throw new StoreException.Unavailable("this node cannot load the module: " + e.getMessage(), e);
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What one deployment holds of the compilers' budget: its image, and the memory of its
+ * What one deployment holds of the compilers' budget: its laid-out data, and the memory of its
  * start-up. It keeps the most that it has needed until it is closed. Thread-safe.
  */
 final class DeploymentMemory implements Supervisor, AutoCloseable {

@@ -65,8 +65,7 @@ final class ModuleRegistry {
     }
 
     /** From here on it is the image's record that keeps the code, and no longer the deployment. */
-    AwaitedPart saveImage(ByteString image, AwaitedPart code) {
-        var bytes = MappedBytes.of(image.toByteArray());
+    AwaitedPart saveImage(MappedBytes bytes, AwaitedPart code) {
         String hash = sha256(MappedBytes.of(
                 ByteString.copyFromUtf8(code.hash() + sha256(bytes)).toByteArray()));
         AwaitedPart awaited = change(transaction -> {

@@ -6,7 +6,6 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.mapped.MappedBytes;
@@ -56,6 +55,9 @@ public final class Modules {
     private final NativeBuilds nativeBuilds;
     private final CodeThreads loaders;
     private final FunctionRuntime jvmRuntime = new FunctionRuntime();
+    /** A module that the cache has dropped stays until its last run ends, so there is as much room again for those. */
+    private final LoadedMemory memory = new LoadedMemory(2 * MAX_LOADED_BYTES);
+
     private final AsyncCache<String, LoadedModule> loaded = Caffeine.newBuilder()
             .maximumWeight(MAX_LOADED_BYTES)
             .<String, LoadedModule>weigher((_, module) -> weightOf(module))
@@ -140,8 +142,8 @@ public final class Modules {
     private LoadedModule fetchAndLoad(String hash) throws InvalidModuleException {
         ModuleRecord image = recordOf(hash, Optional.empty());
         CodeOnEngine code = loadCode(image.getCodeHash());
-        ByteString bytes = codeStore.read(image.getPortable()).toByteString();
-        return new LoadedModule(loaders.call(() -> code.code().withImage(bytes)), code.fallbackReason());
+        MappedBytes bytes = codeStore.read(image.getPortable());
+        return new LoadedModule(loaders.call(() -> code.code().withImage(bytes, memory)), code.fallbackReason());
     }
 
     /** The code with this hash, on the best engine that it has been compiled for. */
@@ -240,7 +242,7 @@ public final class Modules {
     /** A module that outweighed the whole cache would be fetched again for every call. */
     private static int weightOf(LoadedModule module) {
         long least = MAX_LOADED_BYTES / MAX_LOADED_MODULES;
-        return (int) Math.min(
-                Integer.MAX_VALUE, Math.clamp(module.function().footprintBytes(), least, MAX_LOADED_BYTES / 2));
+        return (int)
+                Math.min(Integer.MAX_VALUE, Math.clamp(module.function().footprintBytes(), least, MAX_LOADED_BYTES));
     }
 }

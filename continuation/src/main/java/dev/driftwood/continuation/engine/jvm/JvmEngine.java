@@ -37,7 +37,8 @@ public final class JvmEngine implements Engine {
 
     private static final long GUEST_BYTES_PER_GLOBAL = 64;
 
-    private record LoadedClasses(WasmModule skeleton, Constructor<? extends Machine> machine, long footprintBytes)
+    private record LoadedClasses(
+            WasmModule skeleton, Constructor<? extends Machine> machine, long footprintBytes, long heapBytes)
             implements Code {
         @Override
         public Guest instantiate(MemorySegment memory, Host host) {
@@ -102,9 +103,9 @@ public final class JvmEngine implements Engine {
                     .loadClass(ClassCompiler.MAIN_CLASS)
                     .asSubclass(Machine.class)
                     .getConstructor(Instance.class);
-            long footprint = LOADED_OVER_PACKED_CLASSES * compiled.size()
-                    + PARSED_OVER_BINARY_SKELETON * code.getSkeleton().size();
-            return new LoadedClasses(skeleton, machine, footprint);
+            long heapBytes = PARSED_OVER_BINARY_SKELETON * code.getSkeleton().size();
+            return new LoadedClasses(
+                    skeleton, machine, LOADED_OVER_PACKED_CLASSES * compiled.size() + heapBytes, heapBytes);
         } catch (IOException | ReflectiveOperationException e) {
             throw new InvalidModuleException("the compiled code is damaged", e);
         }
