@@ -23,7 +23,7 @@ before any rewriting. clang also gets `-fno-strict-float-cast-overflow` and `-fw
 ## Test
 
 `ValidationTest` has the module's shape, gives seven ill-typed modules straight to the native engine, and compares the verdicts on 12,000 damaged
-modules with V8's. All of those fail without the fix.
+modules with V8's. All of those fail without the fix. The first module is now refused with 400, for its bytes after the end.
 
 ## Cost
 

@@ -18,7 +18,8 @@ A limit of 24 MiB, as the native engine has, failed `JavaScriptTest`, whose 40,0
 
 ## Test
 
-`GuestStackTest` gives the host a deep recursion of its own at every level of a guest's. Without the fix it overflows on the JVM engine.
+`GuestStackTest` gives the host a deep recursion of its own at every level of a guest's. Without the fix it fails on the JVM engine.
+The first reproduction now opens its file at the deepest point that it can reach, and other functions are unharmed.
 
 ## Cost
 

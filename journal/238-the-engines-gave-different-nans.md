@@ -19,6 +19,7 @@ The JVM engine calls `Math.copySign` itself.
 
 `SameOnBothEnginesTest`: `everyNanThatArithmeticGivesHasTheSameBits`, `aNanHasThoseBitsByWhicheverWayItIsSeen` and
 `aSignIsCopiedFromANumberThatLooksLikeTheBitsOfANan` fail without the fix. `aNanThatIsOnlyMovedKeepsItsBits` passes with and without it.
+The first reproduction now succeeds on its second attempt, with both appends.
 
 ## Cost
 

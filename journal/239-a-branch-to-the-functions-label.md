@@ -15,7 +15,7 @@ If a body ends in `end end`, Endive gives the last `end` the inner block's scope
 ## Test
 
 `SameOnBothEnginesTest.aBranchToTheFunctionsLabelReturnsWhatItCarriesThoughTheFunctionEndsAsABlockDoes` and
-`ValidationTest.codeThatCanNeverRunMayHaveNestedConditionalsWithResults` fail without the fix. The program with conditionals that was first refused was not kept. Of 900
+`ValidationTest.codeThatCanNeverRunMayHaveNestedConditionalsWithResults` fail without the fix. The three first functions now return 42 on both engines. The program with conditionals that was first refused was not kept. Of 900
 random valid ones of its kind, six failed before, and none does now. All that I looked at end in `end end`, so it was probably this same bug.
 
 ## Cost

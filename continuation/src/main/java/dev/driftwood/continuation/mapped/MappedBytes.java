@@ -128,6 +128,17 @@ public final class MappedBytes {
         };
     }
 
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof MappedBytes those && bytes.mismatch(those.bytes) < 0;
+    }
+
+    /** It does not read them. */
+    @Override
+    public int hashCode() {
+        return size();
+    }
+
     private static MappedBytes of(FileChannel channel) throws IOException {
         long size = channel.size();
         if (size <= MAX_HEAP_BYTES) {
