@@ -1,5 +1,6 @@
 package dev.driftwood.store;
 
+import dev.driftwood.store.read.BudgetedLister;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -56,8 +57,6 @@ import java.util.function.Predicate;
 
 /** One node's part in the store. Construct it before the groups start, and {@link #start} it after. */
 public final class ReplicatedStore implements ObjectStore, AutoCloseable {
-    /** A full page, and the replies that are being merged into it. */
-    private static final long LISTING_MEMORY_BYTES = 1 << 20;
 
     private final ObjectHeat heat = new ObjectHeat(System::nanoTime);
     private final long cacheBytes;
@@ -67,7 +66,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final Writer writer;
     private final Catalog catalog;
     private final Buckets buckets;
-    private final Budget listings;
+    private final BudgetedLister listings;
     private final Upkeep upkeep;
     private final Counter refusedReads;
 
@@ -90,7 +89,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 puller,
                 meters);
         versions = new Versions(shards, new ReplicaLookUps(transport, maps, shards), heat, sixteenth);
-        listings = new Budget("listings", Math.max(LISTING_MEMORY_BYTES, sixteenth));
+        listings = new BudgetedLister(shards::scan, sixteenth);
         RemoteFiles remote = new RemoteFiles(
                 puller,
                 new Copies(shelf, cacheBytes, heat, System::nanoTime),
@@ -162,10 +161,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         List<HashRange> asked = shards.ranges().stream()
                 .filter(shard -> isAsked.test(new KeyHash(shard.first())))
                 .toList();
-        try (var _ = listings.take(LISTING_MEMORY_BYTES, deadline)
-                .orElseThrow(() -> new StoreException.Unavailable("this node has too many listings under way", null))) {
-            return Lister.list(shards::scan, asked, request, deadline);
-        }
+        return listings.list(asked, request, deadline);
     }
 
     @Override

@@ -32,11 +32,14 @@ final class Services implements AutoCloseable {
     /** Charged for each call on top of its bytes, for its thread's stack. */
     private static final int CALL_OVERHEAD_BYTES = 4096;
 
+    private static final int UNCHARGED_REPLY_BYTES = 16 << 10;
+
     private static final Duration CLOSING_WAIT = Duration.ofSeconds(1);
 
     private final Map<String, Service<?, ?>> services = new ConcurrentHashMap<>();
     private final Map<Lane, Budget> budgets = new EnumMap<>(Lane.class);
     private final Map<String, DistributionSummary> arrivals = new ConcurrentHashMap<>();
+    private final Budget largeReplies;
     private final MeterRegistry metrics;
     private final Lag lag = new Lag(
             System::nanoTime,
@@ -88,6 +91,8 @@ final class Services implements AutoCloseable {
                     .tag("lane", budget.name())
                     .register(metrics);
         }
+        Budget control = Objects.requireNonNull(budgets.get(Lane.CONTROL));
+        largeReplies = control.part("large replies", control.capacityBytes() / 2);
     }
 
     void add(Service<?, ?> service) {
@@ -113,6 +118,18 @@ final class Services implements AutoCloseable {
         return budget.tryTake(bytes + CALL_OVERHEAD_BYTES)
                 .orElseThrow(() ->
                         CallFailed.Refused.busy("no room for " + bytes + " bytes in the " + budget.name() + " lane"));
+    }
+
+    /**
+     * A small query can have a large reply, which waits for the caller to read it. It never waits, since the reply exists already.
+     */
+    Optional<Budget.Lease> admitReply(Rpc<?, ?> rpc, MessageLite reply) throws CallFailed.Refused {
+        if (!rpc.isQuery() || reply.getSerializedSize() <= UNCHARGED_REPLY_BYTES) {
+            return Optional.empty();
+        }
+        // The message, and its encoding.
+        long bytes = Math.min(2L * reply.getSerializedSize(), largeReplies.capacityBytes() / 2);
+        return Optional.of(largeReplies.tryTake(bytes).orElseThrow(() -> CallFailed.Refused.busy("no room for the reply")));
     }
 
     private DistributionSummary newSummary(String rpc) {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.transport;
 
+import dev.driftwood.cluster.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -330,6 +331,27 @@ class TransportTest {
             for (Future<?> caller : callers) {
                 assertThatThrownBy(caller::get).hasCauseInstanceOf(CallFailed.class);
             }
+        }
+    }
+
+    @Test
+    void largeRepliesToQueriesAreChargedUntilTheyHaveBeenSent() throws Exception {
+        var query = rpc("test.query", Lane.CONTROL).asQuery();
+        var large = StringValue.of("x".repeat(2 * MIB));
+        server.serveParcels(query, (_, _) -> new Parcel<>(large, ByteBuffer.allocate(0)));
+        try (var services = new Services(3L * BULK_BUDGET, new SimpleMeterRegistry())) {
+            Budget.Lease first = services.admitReply(query, large).orElseThrow();
+            assertThat(services.admitReply(query, large)).isPresent();
+
+            assertThatThrownBy(() -> services.admitReply(query, large)).isInstanceOf(CallFailed.Refused.class);
+            assertThat(services.admitReply(query, HELLO)).isEmpty();
+            assertThat(services.admitReply(ECHO, large)).isEmpty();
+            first.close();
+            assertThat(services.admitReply(query, large)).isPresent();
+        }
+        for (int i = 0; i < 10; i++) {
+            assertThat(client.call(server.self(), query, HELLO, soon())).isEqualTo(large);
+            await().atMost(PATIENCE).until(() -> serverMeters.get("driftwood.transport.inbound").tag("lane", "control").gauge().value() == 0);
         }
     }
 

@@ -47,7 +47,7 @@ public final class Authenticator {
 
     /** For a request that anybody may make. */
     public static Authenticated anonymous(Request request) throws RequestFailure {
-        return new Authenticated(QueryHeaders.moveToHeaders(request), Caller.NOBODY);
+        return new Authenticated(Payload.unwrap(QueryHeaders.moveToHeaders(request)), Caller.NOBODY);
     }
 
     public Authenticated authenticate(Request request) throws IOException {

@@ -34,6 +34,7 @@ public enum ErrorCode {
     MALFORMED_XML(400, "MalformedXML"),
     METADATA_TOO_LARGE(400, "MetadataTooLarge"),
     METHOD_NOT_ALLOWED(405, "MethodNotAllowed"),
+    MISSING_CONTENT_LENGTH(411, "MissingContentLength"),
     NOT_IMPLEMENTED(501, "NotImplemented"),
     NO_SUCH_BUCKET(404, "NoSuchBucket"),
     NO_SUCH_BUCKET_POLICY(404, "NoSuchBucketPolicy"),

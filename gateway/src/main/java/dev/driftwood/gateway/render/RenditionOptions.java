@@ -27,6 +27,7 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
 
+    private static final int MAX_DEPTH = 64;
     private static final String FORMAT = "format";
     private static final Pattern MAY_BE_JSON = Pattern.compile("[-\\d\"\\[{].*|true|false|null", Pattern.DOTALL);
     private static final Pattern NUMBERS = Pattern.compile("[-\\d.]+,[-\\d.,]+");
@@ -94,9 +95,21 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         if (name.equals("source") || name.equals("output") || RenditionUrl.PARAMETERS.contains(name)) {
             throw ErrorCode.INVALID_ARGUMENT.because("A rendition cannot have the option " + name + ".");
         }
+        if (isDeeperThan(value, MAX_DEPTH)) {
+            throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be nested " + MAX_DEPTH + " deep.");
+        }
         if (values.put(name, value) != null) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be given only once.");
         }
+    }
+
+    private static boolean isDeeperThan(JsonNode value, int depth) {
+        for (JsonNode member : value) {
+            if (depth == 0 || isDeeperThan(member, depth - 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static JsonNode typed(String text) {
@@ -104,7 +117,7 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
             return MAY_BE_JSON.matcher(text).matches()
                     ? MAPPER.readTree(NUMBERS.matcher(text).matches() ? "[" + text + "]" : text)
                     : TextNode.valueOf(text);
-        } catch (JsonProcessingException _) {
+        } catch (JsonProcessingException | NumberFormatException _) {
             return TextNode.valueOf(text);
         }
     }

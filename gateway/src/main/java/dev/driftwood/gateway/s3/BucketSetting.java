@@ -17,15 +17,15 @@ record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser
     static final int MAX_DOCUMENT_BYTES = 20 * 1024;
 
     Optional<T> get(String bucket) {
-        return settings().get(bucket, name, Api.deadline()).map(this::parse);
+        return (isLeased() ? settings().lastKnown(bucket, name) : settings().get(bucket, name, Api.deadline())).map(this::parse);
     }
 
     Optional<T> getOrLastKnown(String bucket) {
-        return settings().getOrLastKnown(bucket, name, Api.deadline()).map(this::parse);
+        return (isLeased() ? settings().lastKnown(bucket, name) : settings().getOrLastKnown(bucket, name, Api.deadline())).map(this::parse);
     }
 
-    boolean wasSet(String bucket) {
-        return settings().lastKnown(bucket, name).isPresent();
+    boolean mayBeSet(String bucket) {
+        return !isLeased() || settings().lastKnown(bucket, name).isPresent();
     }
 
     T require(String bucket, ErrorCode ifUnset) throws RequestFailure {
@@ -46,6 +46,14 @@ record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser
         if (!settings().set(bucket, name, value, Api.deadline())) {
             throw Storage.noSuchBucket(bucket);
         }
+    }
+
+    /**
+     * A change of a setting waits for old leases, so a leased copy has them all. Asking about a bucket that it lacks would only
+     * let a stranger tell by the delay which buckets exist.
+     */
+    private boolean isLeased() {
+        return storage.store().catalog().leased().isPresent();
     }
 
     private BucketSettings settings() {

@@ -61,7 +61,7 @@ public final class CorsRules {
             // This node has never seen the bucket, and cannot ask. The response is right without the headers too.
         }
         // A cache must not answer a script with what it fetched for an <img> tag, which sends no origin.
-        return origin.isPresent() || setting.wasSet(bucket)
+        return origin.isPresent() || setting.mayBeSet(bucket)
                 ? response.with(
                         "Vary",
                         response.header("Vary").map(others -> others + ", ").orElse("") + ORIGIN)

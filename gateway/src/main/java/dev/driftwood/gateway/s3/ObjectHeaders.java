@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.s3;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,7 +26,7 @@ final class ObjectHeaders {
     static final String USER_PREFIX = "x-amz-meta-";
 
     /** The gateway keeps notes of its own in metadata, under names that start with this. No header's name can. */
-    static final String NOTE_PREFIX = ":";
+    static final String NOTE_PREFIX = Metadata.NOTE_PREFIX;
 
     private static final String OVERRIDE_PREFIX = "response-";
     private static final int MAX_METADATA_BYTES = 2 * 1024;
@@ -57,8 +59,7 @@ final class ObjectHeaders {
             }
         }
         // That coding belongs to the upload, which has been unwrapped by now.
-        kept.computeIfPresent(
-                "content-encoding", (_, codings) -> codings.replaceAll("aws-chunked,? *|, *aws-chunked", ""));
+        kept.computeIfPresent("content-encoding", (_, codings) -> withoutAwsChunked(codings));
         kept.remove("content-encoding", "");
         int userBytes = 0;
         for (var entry : kept.entrySet()) {
@@ -75,6 +76,13 @@ final class ObjectHeaders {
         }
         String contentType = kept.remove("content-type");
         return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept);
+    }
+
+    private static String withoutAwsChunked(String codings) {
+        return Stream.of(codings.split(","))
+                .filter(coding -> !coding.strip().equalsIgnoreCase("aws-chunked"))
+                .collect(Collectors.joining(","))
+                .strip();
     }
 
     static Response describe(Response response, ObjectVersion object, Target target) throws RequestFailure {

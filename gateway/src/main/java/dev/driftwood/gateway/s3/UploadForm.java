@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,6 +37,7 @@ final class UploadForm {
 
     private static final int MAX_BOUNDARY_LENGTH = 70;
 
+    private final InputStream body;
     private final MultipartInput parts;
     private final Map<String, String> fields = new HashMap<>();
     private final String fileName;
@@ -48,8 +50,9 @@ final class UploadForm {
             throw malformed("it must be multipart/form-data, with a boundary");
         }
         var start = new ByteArrayInputStream(request.readStart(MAX_BYTES_BESIDE_FILE));
+        body = metered(start, request.body());
         parts = MultipartInput.builder()
-                .setInputStream(metered(start, request.body()))
+                .setInputStream(body)
                 .setBoundary(boundary.getBytes(ISO_8859_1))
                 .setBufferSize(BUFFER_BYTES)
                 .setMaxPartHeaderSize(MAX_PART_HEAD_BYTES)
@@ -133,16 +136,18 @@ final class UploadForm {
             }
             parts.discardBodyData();
         }
+        // A checksum of the whole body is compared at its end.
+        body.transferTo(OutputStream.nullOutputStream());
     }
 
     private Map<String, String> readDisposition() throws IOException {
-        return parts.readHeaders()
-                .lines()
-                .map(line -> line.split(":", 2))
-                .filter(header -> header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition"))
-                .map(header -> parametersOf(header[1]))
-                .findFirst()
-                .orElse(Map.of());
+        for (String line : parts.readHeaders().lines().toList()) {
+            String[] header = line.split(":", 2);
+            if (header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition")) {
+                return parametersOf(header[1]);
+            }
+        }
+        return Map.of();
     }
 
     private static String nameIn(Map<String, String> disposition) throws RequestFailure {
@@ -167,10 +172,14 @@ final class UploadForm {
         };
     }
 
-    private static Map<String, String> parametersOf(String header) {
+    private static Map<String, String> parametersOf(String header) throws RequestFailure {
         var parser = new ParameterParser();
         parser.setLowerCaseNames(true);
-        return parser.parse(header, ';');
+        try {
+            return parser.parse(header, ';');
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            throw malformed("a parameter of a header is badly encoded");
+        }
     }
 
     private static RequestFailure explain(IOException thrown) {

@@ -13,6 +13,11 @@ import java.util.List;
 
 /** Lists unfinished multipart uploads and their parts, for clients that resume or clean up. */
 final class UploadListings {
+    /** The page that is being gathered, and the page of the store's listing that it comes from. */
+    private static final int PARTS_BYTES = 1 << 20;
+
+    private static final int UPLOADS_BYTES = 4 << 20;
+
     private final Storage storage;
     private final Staging staging;
 
@@ -25,8 +30,10 @@ final class UploadListings {
         int limit = Listings.count(query, "max-parts", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         int marker = Listings.count(query, "part-number-marker", 0, Staging.MAX_PARTS);
         Upload upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
-        List<ObjectVersion> found =
-                staging.parts(upload, marker).limit(limit + 1L).toList();
+        List<ObjectVersion> found;
+        try (var _ = storage.admission().admit(PARTS_BYTES)) {
+            found = staging.parts(upload, marker).limit(limit + 1L).toList();
+        }
         List<ObjectVersion> page = found.stream().limit(limit).toList();
 
         var document = XmlDocument.about("ListPartsResult", name)
@@ -53,11 +60,14 @@ final class UploadListings {
             throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
         }
         storage.requireBucket(bucket, Api.deadline());
-        List<Upload> found = staging.uploads(afterId)
+        List<Upload> found;
+ try (var _ = storage.admission().admit(UPLOADS_BYTES)) {
+ found = staging.uploads(afterId)
                 .filter(upload -> upload.target().bucket().equals(bucket))
                 .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
                 .limit(limit + 1L)
                 .toList();
+}
         List<Upload> page = found.stream().limit(limit).toList();
 
         var document = XmlDocument.of("ListMultipartUploadsResult")

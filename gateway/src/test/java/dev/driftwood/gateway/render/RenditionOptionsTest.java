@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.render;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -24,6 +25,13 @@ class RenditionOptionsTest {
                         {"source":"photos/cat.jpg","output":"photos/.rendition.webp","a":-3,"b":true,"c":[1],"d":[0.5,0],
                         "e":"cover","f":"007","format":"webp","g":"2","h":"1 2"}
                         """);
+    }
+
+    @Test
+    void noValueCausesAnInternalError() throws RequestFailure {
+        assertThat(RenditionOptions.of(Target.parse("/?a=1e9999999999")).argumentsFor(SOURCE)).contains("\"a\":\"1e9999999999\"");
+        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000))).argumentsFor(SOURCE))
+                .isInstanceOf(RequestFailure.class);
     }
 
     @Property

@@ -1,5 +1,8 @@
 package dev.driftwood.lab.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,6 +117,26 @@ class SilentStrangersTest {
         assertThat(owner.put("box/another", new byte[1 << 20]).status()).isEqualTo(200);
         String whole = form + "--edge--\r\n";
         await().atMost(Duration.ofMinutes(1)).until(() -> statusOf(head + whole.length() + "\r\n\r\n" + whole) == 204);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100_000})
+    void aStrangersFormIsHeldToTheChecksumInItsHeader(int size) throws IOException, GeneralSecurityException {
+        String form = signedFields() + part("file", "x".repeat(size)) + "--edge--\r\n";
+        String right = Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(form.getBytes(UTF_8)));
+
+        assertThat(post(form, "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==\r\n")).isEqualTo(400);
+        assertThat(post(form, "Content-MD5: " + right + "\r\n")).isEqualTo(204);
+    }
+
+    @Test
+    void aBadlyEncodedNameInAFormIsTheSendersMistake() throws IOException {
+        assertThat(post(part("=?utf-8?B?=AAA?=", "") + part("file", "") + "--edge--\r\n", "")).isEqualTo(400);
+    }
+
+    private int post(String form, String header) throws IOException {
+        return statusOf("POST /box HTTP/1.1\r\nHost: localhost\r\nContent-Type: %s\r\nContent-Length: %d\r\n%s\r\n%s"
+                .formatted(FORM_TYPE, form.length(), header, form));
     }
 
     /** Reads no more of the response than its status, and keeps the connection open. */

@@ -37,6 +37,12 @@ class MemoryPlanTest {
         assertThatThrownBy(() -> new MemoryPlan(totalMib * MIB, heapMib * MIB)).hasMessageContaining("-Xmx337m");
     }
 
+    @ParameterizedTest
+    @CsvSource({"512,170", "512,172", "513,170", "514,170", "516,172"})
+    void theLeastMemoryIsEnoughThoughTheJvmRoundsItsHeapUp(long totalMib, long heapMib) {
+        assertThat(new MemoryPlan(totalMib * MIB, heapMib * MIB).compilerBytes()).isNotNegative();
+    }
+
     @Test
     void aNodeOfOneGibAdmitsSixtyFourUploads() {
         var plan = new MemoryPlan(1024 * MIB, 327 * MIB);

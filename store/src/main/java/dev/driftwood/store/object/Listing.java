@@ -6,6 +6,7 @@ import java.util.Optional;
 /**
  * One page of a bucket's keys, in the order of their UTF-8 bytes.
  *
+ * @param objects without their content types, and with only the {@linkplain Metadata#NOTE_PREFIX notes} of their metadata
  * @param commonPrefixes what keys that hold the delimiter were rolled up into; each counts once towards the limit
  * @param next if there is more: the last key or common prefix of this page, to pass as the next page's {@code after}
  */

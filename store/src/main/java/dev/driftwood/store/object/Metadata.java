@@ -6,6 +6,9 @@ import java.util.Map;
 public record Metadata(String contentType, Map<String, String> user) {
     public static final Metadata NONE = new Metadata("application/octet-stream", Map.of());
 
+    /** A listing keeps only the entries whose names start with this. They are the system's own, and are small. */
+    public static final String NOTE_PREFIX = ":";
+
     public Metadata {
         user = Map.copyOf(user);
     }

@@ -20,7 +20,7 @@ import java.util.stream.Gatherers;
 /**
  * Builds one page of a listing. Keys hash to shards, so it asks every shard, but only for a little more than its fair
  * share of the page. Those that may have more to put on it are asked once more, for all that can still fit. So a page costs
- * at most two queries a shard, and the memory of one page and a few replies, however many shards there are.
+ * two queries a shard, or a few more if its names are long, and the memory of one page and a few replies, however many shards there are.
  */
 public final class Lister {
     private static final int SHARDS_AT_ONCE = 32;
@@ -59,7 +59,7 @@ public final class Lister {
         List<Cursor> open =
                 shards.stream().map(shard -> new Cursor(shard, start)).toList();
         int whole = request.limit() + 1;
-        // There is a third round only for a shard that this node's map does not know of.
+        // There is a third round only for long names, or for a shard that this node's map does not know of.
         for (int share = 2 * request.limit() / shards.size() + SPARE_ENTRIES; !open.isEmpty(); share = whole) {
             open = ask(open, Math.min(share, whole), deadline).stream()
                     .filter(this::mayAddToPage)

@@ -28,6 +28,7 @@ public final class Versions {
     private static final Duration LAYOUT_MEMORY = Duration.ofSeconds(30);
 
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
+    private static final int METADATA_OVERHEAD_BYTES = 160;
 
     private final Shards shards;
     private final ReplicaLookUps replicas;
@@ -46,7 +47,8 @@ public final class Versions {
                 .maximumWeight(cacheBytes)
                 .weigher((Pin pin, Layout layout) -> ENTRY_OVERHEAD_BYTES
                         + pin.name().key().length()
-                        + layout.located().getSerializedSize())
+                        + layout.located().getSerializedSize()
+                        + METADATA_OVERHEAD_BYTES * layout.located().getVersion().getUserMetadataCount())
                 .expireAfterWrite(LAYOUT_MEMORY)
                 .executor(Runnable::run)
                 .build();

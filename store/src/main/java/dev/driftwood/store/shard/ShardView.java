@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.object.Metadata;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
@@ -92,15 +93,46 @@ public final class ShardView {
             end = Collections.min(List.of(end, Keys.head(request.getBefore())), ORDER);
         }
         ByteString from = Keys.head(ORDER.compare(after, prefix) < 0 ? prefix : after.concat(Keys.LOWEST));
-        Scanned.Builder page = Scanned.newBuilder().setLastHash(range.last());
+        var page = new Page(range.last());
         while (ORDER.compare(from, end) < 0) {
             from = scanToNextRollUp(request, from, end, page);
         }
-        return page.build();
+        return page.reply.build();
+    }
+
+    /** The reply to a scan, which is bounded in bytes as well as in entries. */
+    private static final class Page {
+        private static final int MAX_BYTES = 128 << 10;
+
+        private final Scanned.Builder reply;
+        private int bytes;
+
+        Page(long lastHash) {
+            reply = Scanned.newBuilder().setLastHash(lastHash);
+        }
+
+        boolean isFull(int limit) {
+            return reply.getEntriesCount() == limit || bytes >= MAX_BYTES;
+        }
+
+        void add(Scanned.Entry entry) {
+            reply.addEntries(entry);
+            bytes += entry.getSerializedSize();
+        }
+    }
+
+    private static Version asListed(Version version) {
+        Version.Builder listed = version.toBuilder().clearContentType().clearUserMetadata();
+        version.getUserMetadataMap().forEach((name, value) -> {
+            if (name.startsWith(Metadata.NOTE_PREFIX)) {
+                listed.putUserMetadata(name, value);
+            }
+        });
+        return listed.build();
     }
 
     /** Returns where to go on: past every name under a common prefix, so that a folder costs one seek. */
-    private ByteString scanToNextRollUp(Scan request, ByteString from, ByteString end, Scanned.Builder page) {
+    private ByteString scanToNextRollUp(Scan request, ByteString from, ByteString end, Page page) {
         for (var row : table.scan(from, end)) {
             ByteString name = row.key().substring(Keys.HEADS.size());
             if (!range.contains(KeyHash.of(name.toByteArray()))) {
@@ -108,14 +140,15 @@ public final class ShardView {
             }
             Optional<ByteString> common = commonPrefix(name, request);
             if (ORDER.compare(common.orElse(name), request.getAfterBytes()) > 0) {
-                if (page.getEntriesCount() == request.getLimit()) {
-                    page.setMore(true);
+                if (page.isFull(request.getLimit())) {
+                    page.reply.setMore(true);
                     return end;
                 }
-                Scanned.Entry.Builder entry = page.addEntriesBuilder().setName(common.orElse(name));
+                Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
                 if (common.isEmpty()) {
-                    entry.setVersion(Rows.parse(row.value(), Version.parser()));
+                    entry.setVersion(asListed(Rows.parse(row.value(), Version.parser())));
                 }
+                page.add(entry.build());
             }
             if (common.isPresent()) {
                 return Keys.head(common.get()).concat(Keys.AFTER_TEXT);
