@@ -26,11 +26,8 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
     /** Compiled code and the compilers, class metadata, threads' stacks, libraries, and what allocators keep in hand. */
     private static final long JVM_BYTES = 240 << 20;
 
-    /** The JVM rounds its heap up to whole regions. What is kept for the JVM itself covers that. */
-    private static final long HEAP_ROUNDING_BYTES = 4 << 20;
-
     /** With less, the lane for consensus could not take the largest entry. */
-    private static final long LEAST_PART_BYTES = 192 << 10;
+    private static final long LEAST_PART_BYTES = 160 << 10;
 
     public MemoryPlan {
         if (partBytes(totalBytes, heapBytes) < LEAST_PART_BYTES) {
@@ -55,8 +52,7 @@ public record MemoryPlan(long totalBytes, long heapBytes) {
     }
 
     private static long offHeapBytes(long totalBytes, long heapBytes) {
-        long asked = heapBytes - Math.clamp(heapBytes - usualHeapBytes(totalBytes), 0, HEAP_ROUNDING_BYTES);
-        return totalBytes - asked - JVM_BYTES - asked / FunctionRuntime.HEAP_OVER_IDLE_SANDBOXES;
+        return totalBytes - heapBytes - JVM_BYTES - heapBytes / FunctionRuntime.HEAP_OVER_IDLE_SANDBOXES;
     }
 
     private static long partBytes(long totalBytes, long heapBytes) {

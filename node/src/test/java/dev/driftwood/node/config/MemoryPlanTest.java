@@ -40,7 +40,10 @@ class MemoryPlanTest {
     @ParameterizedTest
     @CsvSource({"512,170", "512,172", "513,170", "514,170", "516,172"})
     void theLeastMemoryIsEnoughThoughTheJvmRoundsItsHeapUp(long totalMib, long heapMib) {
-        assertThat(new MemoryPlan(totalMib * MIB, heapMib * MIB).compilerBytes()).isNotNegative();
+        var plan = new MemoryPlan(totalMib * MIB, heapMib * MIB);
+
+        assertThat(plan.compilerBytes()).isNotNegative();
+        assertThat(plan.bytesFor(Share.TRANSPORT) / 8).as("the lane for consensus").isGreaterThan(MIB + (64 << 10));
     }
 
     @Test

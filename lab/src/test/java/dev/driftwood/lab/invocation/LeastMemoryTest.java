@@ -1,0 +1,28 @@
+package dev.driftwood.lab.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.lab.client.DriftwoodClient;
+import dev.driftwood.lab.client.Retrying;
+import dev.driftwood.lab.cluster.ClusterFixture;
+import dev.driftwood.lab.cluster.ClusterSpec;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class LeastMemoryTest {
+    @RegisterExtension
+    static final ClusterFixture LAB = new ClusterFixture();
+
+    @Test
+    void nodesWithTheLeastMemoryStoreObjectsAndRunFunctions() {
+        var cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 0).withSetting("memory", "512m")));
+        DriftwoodClient owner = cluster.client();
+        cluster.deployGuest("chatter", "chatter");
+
+        Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/large", new byte[8 << 20]));
+
+        assertThat(Retrying.untilOk(TestCluster.PATIENCE, () -> owner.get("test/large")).body()).hasSize(8 << 20);
+        assertThat(cluster.invoke(cluster.nodes().node("s0"), "large", "chatter", Map.of()).state()).isEqualTo("succeeded");
+    }
+}
