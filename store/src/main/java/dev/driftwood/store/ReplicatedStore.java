@@ -1,6 +1,5 @@
 package dev.driftwood.store;
 
-import dev.driftwood.store.read.BudgetedLister;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -26,7 +25,6 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.PutRequest;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.outbox.OutboxMachine;
@@ -35,7 +33,7 @@ import dev.driftwood.store.peer.HolderDisks;
 import dev.driftwood.store.peer.Puller;
 import dev.driftwood.store.peer.ReplicaLookUps;
 import dev.driftwood.store.peer.Shards;
-import dev.driftwood.store.read.Lister;
+import dev.driftwood.store.read.BudgetedLister;
 import dev.driftwood.store.read.ObjectReader;
 import dev.driftwood.store.read.Readers;
 import dev.driftwood.store.read.Versions;

@@ -108,7 +108,8 @@ final class AnsweringConnection extends Connection {
                 return;
             }
             Parcel<? extends MessageLite> reply = request.service().answer(request.body(), request.caller());
-            try (var _ = services.admitReply(request.service().rpc(), reply.message()).orElse(null)) {
+            try (var _ = services.admitReply(request.service().rpc(), reply.message())
+                    .orElse(null)) {
                 send(call, withLag(Head.newBuilder(), waitedNanos), reply, deadline);
             } finally {
                 reply.whenSent().run();

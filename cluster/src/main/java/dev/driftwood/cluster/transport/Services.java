@@ -129,7 +129,8 @@ final class Services implements AutoCloseable {
         }
         // The message, and its encoding.
         long bytes = Math.min(2L * reply.getSerializedSize(), largeReplies.capacityBytes() / 2);
-        return Optional.of(largeReplies.tryTake(bytes).orElseThrow(() -> CallFailed.Refused.busy("no room for the reply")));
+        return Optional.of(
+                largeReplies.tryTake(bytes).orElseThrow(() -> CallFailed.Refused.busy("no room for the reply")));
     }
 
     private DistributionSummary newSummary(String rpc) {

@@ -1,11 +1,11 @@
 package dev.driftwood.cluster.transport;
 
-import dev.driftwood.cluster.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -351,7 +351,13 @@ class TransportTest {
         }
         for (int i = 0; i < 10; i++) {
             assertThat(client.call(server.self(), query, HELLO, soon())).isEqualTo(large);
-            await().atMost(PATIENCE).until(() -> serverMeters.get("driftwood.transport.inbound").tag("lane", "control").gauge().value() == 0);
+            await().atMost(PATIENCE)
+                    .until(() -> serverMeters
+                                    .get("driftwood.transport.inbound")
+                                    .tag("lane", "control")
+                                    .gauge()
+                                    .value()
+                            == 0);
         }
     }
 

@@ -17,11 +17,15 @@ record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser
     static final int MAX_DOCUMENT_BYTES = 20 * 1024;
 
     Optional<T> get(String bucket) {
-        return (isLeased() ? settings().lastKnown(bucket, name) : settings().get(bucket, name, Api.deadline())).map(this::parse);
+        return (isLeased() ? settings().lastKnown(bucket, name) : settings().get(bucket, name, Api.deadline()))
+                .map(this::parse);
     }
 
     Optional<T> getOrLastKnown(String bucket) {
-        return (isLeased() ? settings().lastKnown(bucket, name) : settings().getOrLastKnown(bucket, name, Api.deadline())).map(this::parse);
+        return (isLeased()
+                        ? settings().lastKnown(bucket, name)
+                        : settings().getOrLastKnown(bucket, name, Api.deadline()))
+                .map(this::parse);
     }
 
     boolean mayBeSet(String bucket) {

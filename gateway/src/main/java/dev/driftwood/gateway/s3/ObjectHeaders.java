@@ -1,7 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +17,8 @@ import dev.driftwood.store.object.WriteResult;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Between an object's metadata and HTTP headers. Stored metadata is keyed by the header's name in lower case. */
 final class ObjectHeaders {

@@ -46,8 +46,11 @@ record Storage(ObjectStore store, RequestAdmission admission) {
     WriteResult.Written upload(ObjectName name, Request request, Metadata metadata, Condition condition)
             throws IOException {
         // Such a request has no body, though its sender may well have meant one.
-        if (request.length() == 0 && !request.headers().contains("Content-Length") && !request.headers().contains("Transfer-Encoding")) {
-            throw ErrorCode.MISSING_CONTENT_LENGTH.because("An upload needs a Content-Length, which may be 0, or chunks.");
+        if (request.length() == 0
+                && !request.headers().contains("Content-Length")
+                && !request.headers().contains("Transfer-Encoding")) {
+            throw ErrorCode.MISSING_CONTENT_LENGTH.because(
+                    "An upload needs a Content-Length, which may be 0, or chunks.");
         }
         requireAtMostOneObject(request.length());
         long buffered = request.length() < 0 ? Exchange.BODY_BUFFER_BYTES : request.length();

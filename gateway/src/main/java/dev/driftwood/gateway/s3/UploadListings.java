@@ -61,13 +61,13 @@ final class UploadListings {
         }
         storage.requireBucket(bucket, Api.deadline());
         List<Upload> found;
- try (var _ = storage.admission().admit(UPLOADS_BYTES)) {
- found = staging.uploads(afterId)
-                .filter(upload -> upload.target().bucket().equals(bucket))
-                .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
-                .limit(limit + 1L)
-                .toList();
-}
+        try (var _ = storage.admission().admit(UPLOADS_BYTES)) {
+            found = staging.uploads(afterId)
+                    .filter(upload -> upload.target().bucket().equals(bucket))
+                    .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
+                    .limit(limit + 1L)
+                    .toList();
+        }
         List<Upload> page = found.stream().limit(limit).toList();
 
         var document = XmlDocument.of("ListMultipartUploadsResult")

@@ -1,7 +1,7 @@
 package dev.driftwood.gateway.render;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -29,8 +29,10 @@ class RenditionOptionsTest {
 
     @Test
     void noValueCausesAnInternalError() throws RequestFailure {
-        assertThat(RenditionOptions.of(Target.parse("/?a=1e9999999999")).argumentsFor(SOURCE)).contains("\"a\":\"1e9999999999\"");
-        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000))).argumentsFor(SOURCE))
+        assertThat(RenditionOptions.of(Target.parse("/?a=1e9999999999")).argumentsFor(SOURCE))
+                .contains("\"a\":\"1e9999999999\"");
+        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000)))
+                        .argumentsFor(SOURCE))
                 .isInstanceOf(RequestFailure.class);
     }
 

@@ -364,16 +364,24 @@ class ObjectApiTest {
 
     @Test
     void theCodingOfTheUploadIsTakenOutOfAListWithAnyBlanks() {
-        holder.put("box/zipped", "1\r\na\r\n0\r\n\r\n", "x-amz-content-sha256", "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
-                "Content-Encoding", "AWS-chunked,\tgzip").orThrow();
+        holder.put(
+                        "box/zipped",
+                        "1\r\na\r\n0\r\n\r\n",
+                        "x-amz-content-sha256",
+                        "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+                        "Content-Encoding",
+                        "AWS-chunked,\tgzip")
+                .orThrow();
 
-        assertThat(holder.get("box/zipped").orThrow().header("Content-Encoding")).contains("gzip");
+        assertThat(holder.get("box/zipped").orThrow().header("Content-Encoding"))
+                .contains("gzip");
     }
 
     @Test
     void anUploadWithoutALengthLeavesTheObjectAlone() throws IOException {
         holder.put("box/no-length", "old").orThrow();
-        try (var raw = new RawClient(new InetSocketAddress(holder.url().getHost(), holder.url().getPort()))) {
+        try (var raw = new RawClient(
+                new InetSocketAddress(holder.url().getHost(), holder.url().getPort()))) {
             raw.head("PUT /box/no-length HTTP/1.1", "Authorization: Bearer " + holder.token());
 
             assertThat(raw.reply().status()).isEqualTo(411);
@@ -391,7 +399,9 @@ class ObjectApiTest {
                 <CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>
                 </CORSConfiguration>""")).orThrow();
 
-        assertThat(cluster.nodes()).allSatisfy(node -> assertThat(node.client().get("shared/page").header("Vary")).contains("Origin"));
+        assertThat(cluster.nodes())
+                .allSatisfy(node -> assertThat(node.client().get("shared/page").header("Vary"))
+                        .contains("Origin"));
     }
 
     private static List<String> listInPages(String query, int pageSize) {

@@ -1,8 +1,5 @@
 package dev.driftwood.lab.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** People without a key begin the requests that are open to them, and then fall silent. Those who have one must not notice. */
 class SilentStrangersTest {
@@ -123,7 +123,8 @@ class SilentStrangersTest {
     @ValueSource(ints = {3, 100_000})
     void aStrangersFormIsHeldToTheChecksumInItsHeader(int size) throws IOException, GeneralSecurityException {
         String form = signedFields() + part("file", "x".repeat(size)) + "--edge--\r\n";
-        String right = Base64.getEncoder().encodeToString(MessageDigest.getInstance("MD5").digest(form.getBytes(UTF_8)));
+        String right = Base64.getEncoder()
+                .encodeToString(MessageDigest.getInstance("MD5").digest(form.getBytes(UTF_8)));
 
         assertThat(post(form, "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==\r\n")).isEqualTo(400);
         assertThat(post(form, "Content-MD5: " + right + "\r\n")).isEqualTo(204);
@@ -131,7 +132,8 @@ class SilentStrangersTest {
 
     @Test
     void aBadlyEncodedNameInAFormIsTheSendersMistake() throws IOException {
-        assertThat(post(part("=?utf-8?B?=AAA?=", "") + part("file", "") + "--edge--\r\n", "")).isEqualTo(400);
+        assertThat(post(part("=?utf-8?B?=AAA?=", "") + part("file", "") + "--edge--\r\n", ""))
+                .isEqualTo(400);
     }
 
     private int post(String form, String header) throws IOException {

@@ -22,7 +22,11 @@ class LeastMemoryTest {
 
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/large", new byte[8 << 20]));
 
-        assertThat(Retrying.untilOk(TestCluster.PATIENCE, () -> owner.get("test/large")).body()).hasSize(8 << 20);
-        assertThat(cluster.invoke(cluster.nodes().node("s0"), "large", "chatter", Map.of()).state()).isEqualTo("succeeded");
+        assertThat(Retrying.untilOk(TestCluster.PATIENCE, () -> owner.get("test/large"))
+                        .body())
+                .hasSize(8 << 20);
+        assertThat(cluster.invoke(cluster.nodes().node("s0"), "large", "chatter", Map.of())
+                        .state())
+                .isEqualTo("succeeded");
     }
 }

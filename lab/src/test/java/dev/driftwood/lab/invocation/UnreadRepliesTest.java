@@ -51,7 +51,9 @@ class UnreadRepliesTest {
         cluster = TestCluster.on(LAB.start(ClusterSpec.of(1, 1).withSetting("memory", "1g")));
         owner = cluster.nodes().node("c0").client();
         cluster.deployGuest("chatter", "chatter");
-        assertThat(cluster.invoke(cluster.nodes().node("c0"), "large", "chatter", Map.of()).state()).isEqualTo("succeeded");
+        assertThat(cluster.invoke(cluster.nodes().node("c0"), "large", "chatter", Map.of())
+                        .state())
+                .isEqualTo("succeeded");
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/small", "x", MUCH_METADATA));
         Parallel.map(IntStream.range(0, 1000).boxed().toList(), 8, i -> {
             Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/long/" + i + LONG_NAME, "", MUCH_METADATA));
@@ -70,7 +72,8 @@ class UnreadRepliesTest {
     @Test
     void theLargestListingsAreWhole() {
         for (String query : List.of("prefix=long/", "uploads")) {
-            String page = Retrying.untilOk(TestCluster.PATIENCE, () -> owner.send("GET", "/test?" + query)).text();
+            String page = Retrying.untilOk(TestCluster.PATIENCE, () -> owner.send("GET", "/test?" + query))
+                    .text();
 
             assertThat(page.split(LONG_NAME + "</Key>", -1)).hasSize(1001);
         }
@@ -94,7 +97,8 @@ class UnreadRepliesTest {
             readers.add(reader);
             reader.setReceiveBufferSize(2048);
             reader.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
-            reader.connect(new InetSocketAddress(owner.url().getHost(), owner.url().getPort()));
+            reader.connect(
+                    new InetSocketAddress(owner.url().getHost(), owner.url().getPort()));
         }
         for (Socket reader : readers) {
             send(reader, request);
@@ -103,8 +107,12 @@ class UnreadRepliesTest {
             awaitFirstByte(reader);
         }
 
-        assertThat(cluster.nodes().nodes()).allMatch(LabNode::isRunning).noneMatch(node -> node.log().contains("OutOfMemoryError"));
-        await().atMost(TestCluster.PATIENCE).ignoreExceptions().until(() -> owner.find("large").state().equals("succeeded"));
+        assertThat(cluster.nodes().nodes())
+                .allMatch(LabNode::isRunning)
+                .noneMatch(node -> node.log().contains("OutOfMemoryError"));
+        await().atMost(TestCluster.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> owner.find("large").state().equals("succeeded"));
     }
 
     private static void send(Socket reader, String request) throws IOException {

@@ -43,7 +43,9 @@ class MemoryPlanTest {
         var plan = new MemoryPlan(totalMib * MIB, heapMib * MIB);
 
         assertThat(plan.compilerBytes()).isNotNegative();
-        assertThat(plan.bytesFor(Share.TRANSPORT) / 8).as("the lane for consensus").isGreaterThan(MIB + (64 << 10));
+        assertThat(plan.bytesFor(Share.TRANSPORT) / 8)
+                .as("the lane for consensus")
+                .isGreaterThan(MIB + (64 << 10));
     }
 
     @Test

@@ -1,11 +1,11 @@
 package dev.driftwood.store.read;
 
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.wire.Scanned;
-import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.Scanned;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -48,7 +48,8 @@ public final class Versions {
                 .weigher((Pin pin, Layout layout) -> ENTRY_OVERHEAD_BYTES
                         + pin.name().key().length()
                         + layout.located().getSerializedSize()
-                        + METADATA_OVERHEAD_BYTES * layout.located().getVersion().getUserMetadataCount())
+                        + METADATA_OVERHEAD_BYTES
+                                * layout.located().getVersion().getUserMetadataCount())
                 .expireAfterWrite(LAYOUT_MEMORY)
                 .executor(Runnable::run)
                 .build();

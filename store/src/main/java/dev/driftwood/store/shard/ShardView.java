@@ -1,10 +1,10 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.store.object.Metadata;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.wire.Extent;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 public record RequestService(ReplicaHost host, Replicas replicas) {
     static final Rpc<Request, Reply> PROPOSE = Rpc.of("group.propose", Lane.CONTROL, Request.parser(), Reply.parser());
-    static final Rpc<Request, Reply> QUERY = Rpc.of("group.query", Lane.CONTROL, Request.parser(), Reply.parser()).asQuery();
+    static final Rpc<Request, Reply> QUERY = Rpc.of("group.query", Lane.CONTROL, Request.parser(), Reply.parser())
+            .asQuery();
 
     static final Rpc<Request, Reply> RELAY = Rpc.of("group.relay", Lane.CONTROL, Request.parser(), Reply.parser());
 
