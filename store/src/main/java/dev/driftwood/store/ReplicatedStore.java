@@ -125,6 +125,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         groups.register(new CatalogMachine());
         groups.register(new OutboxMachine());
         groups.promoteWhen(upkeep::isFit);
+        groups.behindWhen(upkeep::lacksFiles);
     }
 
     public void start() {

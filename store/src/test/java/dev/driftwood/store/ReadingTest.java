@@ -6,6 +6,7 @@ import static dev.driftwood.store.StoreRig.random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
@@ -102,4 +103,17 @@ class ReadingTest extends StoreScenario {
         assertThatThrownBy(() -> outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline()))
                 .isInstanceOf(StoreException.VersionGone.class);
     }
+
+    @Test
+    void copiesThatAreAllDamagedInDifferentBlocksOfOneChunkStillReadRight() throws IOException {
+        putOnAllThree(CONTENT);
+        a.flipBit(0);
+        b.flipBit(BLOCK_BYTES);
+        c.flipBit(2 * BLOCK_BYTES);
+
+        for (Node node : List.of(a, b, c, outsider)) {
+            assertThat(node.read(NAME)).isEqualTo(CONTENT);
+        }
+    }
+
 }

@@ -4,6 +4,12 @@ import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.cluster.Deadline;
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.peer.FileService;
 import java.io.IOException;
@@ -32,17 +38,22 @@ class RepairTest extends StoreScenario {
     void aNewcomerIsFitOnlyOnceItHasEveryFile() throws IOException {
         putOnAllThree(CONTENT);
         List<Node> voters = List.of(a, b, c);
-        for (Node voter : voters) {
-            voter.flipBit(MIB);
-        }
+        a.flipBit(MIB);
+        b.flipBit(MIB);
+        // The third can say nothing of its copy for now.
+        Path third = c.files().getFirst().toPath();
+        Files.delete(third);
+        Files.createDirectory(third);
         rig.setRoster(ids(a, b, c), outsider.id());
         outsider.store().start();
 
         eventually().until(() -> outsider.count("repaired.bytes") > MIB);
+        eventually().until(outsider.groups()::isBehind);
         assertThat(outsider.groups().mayBePromoted()).as("after a failed fetch").isFalse();
 
         b.flipBit(MIB);
         eventually().until(outsider.groups()::mayBePromoted);
+        assertThat(outsider.groups().isBehind()).isFalse();
         voters.forEach(Node::kill);
         assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
     }
@@ -128,4 +139,54 @@ class RepairTest extends StoreScenario {
         rig.setRoster(ids(a, b, c));
         eventually().until(() -> !Files.exists(file));
     }
+
+    @Test
+    void damageInDifferentBlocksOfOneChunkIsMended() throws IOException {
+        putOnAllThree(CONTENT);
+        byte[] sound = Files.readAllBytes(a.files().getFirst().toPath());
+        a.flipBit(MIB);
+        b.flipBit(MIB + BLOCK_BYTES);
+        c.flipBit(MIB + 2 * BLOCK_BYTES);
+
+        a.store().start();
+
+        eventually().until(() -> a.count("repaired.files") == 1);
+        assertThat(a.files().getFirst()).hasBinaryContent(sound);
+    }
+
+    @Test
+    void aBlockThatIsDamagedEverywhereCostsANewcomerOnlyThatBlock() throws IOException {
+        putOnAllThree(CONTENT);
+        for (Node voter : List.of(a, b, c)) {
+            voter.flipBit(MIB);
+        }
+        rig.setRoster(ids(a, b, c), outsider.id());
+        outsider.store().start();
+        eventually().until(outsider.groups()::mayBePromoted);
+
+        List.of(a, b, c).forEach(Node::kill);
+        ByteBuffer rest = ByteBuffer.allocate(MIB - BLOCK_BYTES);
+        outsider.store().read(NAME, 1, MIB + BLOCK_BYTES, rest, StoreRig.deadline());
+        assertThat(rest.array()).isEqualTo(Arrays.copyOfRange(CONTENT, MIB + BLOCK_BYTES, 2 * MIB));
+        assertThatThrownBy(() -> outsider.store()
+                        .read(NAME, 1, MIB, ByteBuffer.allocate(1), Deadline.after(Duration.ofMillis(300))))
+                .isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    void aSilentVoterIsWaitedForUntilItIsDeclaredLost() throws IOException {
+        putOnAllThree(CONTENT);
+        a.flipBit(MIB);
+        b.flipBit(MIB);
+        c.kill();
+        rig.setRoster(ids(a, b, c), outsider.id());
+        outsider.store().start();
+        eventually().until(outsider.groups()::isBehind);
+        assertThat(outsider.groups().mayBePromoted()).isFalse();
+
+        rig.declareLost(c);
+        rig.setRoster(ids(a, b, c), outsider.id());
+        eventually().until(outsider.groups()::mayBePromoted);
+    }
+
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.store;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -42,7 +43,9 @@ final class ScriptedLog {
     enum Fate {
         COMMITTED,
         NOT_SENT,
-        REPLY_LOST
+        REPLY_LOST,
+        /** Committed only if it may use the disk's reserve. */
+        SHORT_OF_ROOM
     }
 
     /** Runs before each call that one node makes, and may hold it up or fail it. */
@@ -63,6 +66,7 @@ final class ScriptedLog {
     private HashRange range = HashRange.ALL;
     private MemoryTable upperHalf = new MemoryTable();
     private int queries;
+    private int applied;
     private long proposedBytes;
 
     /** What becomes of the next proposals. The last fate holds for all that follow. */
@@ -90,6 +94,10 @@ final class ScriptedLog {
         roster = next;
     }
 
+    synchronized int applied() {
+        return applied;
+    }
+
     synchronized int queries() {
         return queries;
     }
@@ -112,6 +120,10 @@ final class ScriptedLog {
         if (fate == Fate.NOT_SENT) {
             throw new NotApplied("scripted");
         }
+        if (fate == Fate.SHORT_OF_ROOM && !machine.mayUseDiskReserve(command)) {
+            throw new NotApplied.NoRoom("scripted");
+        }
+        applied++;
         ByteString result = machine.apply(command, tableOf(to), contextOf(to));
         if (fate == Fate.REPLY_LOST) {
             throw new OutcomeUnknown("scripted");
@@ -157,6 +169,7 @@ final class ScriptedLog {
         private final NodeId self;
         private Predicate<Replica> promotion = _ -> true;
         private volatile Interceptor interceptor = (_, _, _) -> {};
+        private BooleanSupplier behind = () -> false;
 
         View(NodeId self) {
             this.self = self;
@@ -164,6 +177,15 @@ final class ScriptedLog {
 
         void intercept(Interceptor next) {
             interceptor = next;
+        }
+
+        boolean isBehind() {
+            return behind.getAsBoolean();
+        }
+
+        @Override
+        public void behindWhen(BooleanSupplier condition) {
+            behind = condition;
         }
 
         boolean mayBePromoted() {

@@ -146,6 +146,11 @@ final class StoreRig implements AutoCloseable {
         return members.getLast().id();
     }
 
+    /** The nodes hear of it with the next roster. */
+    void declareLost(Node node) {
+        members.replaceAll(member -> member.id().equals(node.id()) ? member.withLost(true) : member);
+    }
+
     void setRoster(List<NodeId> voters, NodeId... listeners) {
         epoch++;
         log.setRoster(new Roster(epoch, Set.copyOf(voters), Set.of(listeners)));

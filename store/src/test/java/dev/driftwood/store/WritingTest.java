@@ -227,6 +227,30 @@ class WritingTest extends StoreScenario {
         assertThat(outsider.store().write(append, deadline())).isEqualTo(noSuchBucket);
     }
 
+    @Test
+    void onlyDeletesThatRemoveSomethingUseTheDisksReserve() {
+        put(random(10));
+        rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
+        int before = rig.log.applied();
+
+        assertThat(a.store().write(new Mutation.Delete(NAME, new Condition.EtagIs("another")), deadline()))
+                .isEqualTo(new WriteResult.ConditionFailed(true));
+        assertThat(a.store().write(new Mutation.Delete(NAME, Condition.ALWAYS), deadline()))
+                .isEqualTo(new WriteResult.Written(2, 0, ""));
+        assertThat(a.store().write(new Mutation.Delete(NAME, Condition.ALWAYS), deadline()))
+                .isEqualTo(new WriteResult.Written(0, 0, ""));
+        assertThat(rig.log.applied()).isEqualTo(before + 1);
+    }
+
+    @Test
+    void aDeleteThatIsInDoubtLearnsItsOwnResultThoughTheDisksHaveFilled() {
+        put(random(10));
+        rig.log.script(ScriptedLog.Fate.REPLY_LOST, ScriptedLog.Fate.SHORT_OF_ROOM);
+
+        assertThat(a.store().write(new Mutation.Delete(NAME, Condition.PRESENT), deadline()))
+                .isEqualTo(new WriteResult.Written(2, 0, ""));
+    }
+
     /** Puts the content with a pause half way, during which the interlude happens. */
     private static WriteResult stream(Node through, byte[] content, Interlude interlude) throws IOException {
         int half = content.length / 2;

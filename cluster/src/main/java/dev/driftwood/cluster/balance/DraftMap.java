@@ -25,11 +25,11 @@ final class DraftMap {
     private final Map<GroupId, Group> groups = new LinkedHashMap<>();
     private final long racks;
 
-    DraftMap(ClusterMap base, Set<NodeId> silent) {
+    DraftMap(ClusterMap base, Set<NodeId> silent, Shunned shunned) {
         this.base = base;
         base.members().stream()
                 .filter(Member::takesReplicas)
-                .forEach(member -> hosts.put(member.id(), new Host(member, silent.contains(member.id()))));
+                .forEach(member -> hosts.put(member.id(), new Host(member, silent.contains(member.id()), shunned)));
         this.racks = hosts.values().stream().map(host -> host.rack).distinct().count();
         base.groups().forEach(this::put);
     }
@@ -63,12 +63,12 @@ final class DraftMap {
         return racks >= LARGE_MAP_GROUP ? LARGE_MAP_GROUP : SMALL_MAP_GROUP;
     }
 
-    /** The answering host that best joins {@code companions}: on a rack of its own if possible, and then the emptiest. */
+    /** The answering host with room that best joins {@code companions}: on a rack of its own if possible, and then the emptiest. */
     Optional<Host> bestCompanion(GroupId group, List<NodeId> companions) {
         List<Host> others = hostsAmong(companions);
         return hosts.values().stream()
-                .filter(host -> !host.silent && !others.contains(host))
-                .min(Comparator.<Host>comparingInt(host -> rackMates(host, others))
+                .filter(host -> host.mayReceive() && !others.contains(host))
+                .min(Comparator.<Host, Boolean>comparing(host -> host.stalled).thenComparingInt(host -> rackMates(host, others))
                         .thenComparingInt(Host::replicas)
                         .thenComparingInt(host -> host.incoming)
                         .thenComparingLong(host -> host.lot(group)));

@@ -25,7 +25,7 @@ public final class FirstMap {
         List<Shard> shards = IntStream.range(0, shardCount)
                 .mapToObj(i -> new Shard(new ShardId(i + 1), Long.MIN_VALUE + i * width))
                 .toList();
-        var draft = new DraftMap(new ClusterMap(cluster, 1, founders, shards, List.of()), Set.of());
+        var draft = new DraftMap(new ClusterMap(cluster, 1, founders, shards, List.of()), Set.of(), Shunned.NONE);
         place(draft, GroupId.MAP);
         shards.forEach(shard -> place(draft, shard.id()));
 

@@ -11,6 +11,8 @@ final class Host {
     final NodeId id;
     final String rack;
     final boolean silent;
+    final boolean shortOfRoom;
+    final boolean stalled;
 
     /** The shards that want it. */
     final Set<GroupId> shards = new LinkedHashSet<>();
@@ -24,10 +26,20 @@ final class Host {
     /** Moves that it takes part in, as the receiver or as a possible source. */
     int moves;
 
-    Host(Member member, boolean silent) {
+    Host(Member member, boolean silent, Shunned shunned) {
         this.id = member.id();
         this.rack = member.rack();
         this.silent = silent;
+        this.shortOfRoom = shunned.shortOfRoom().contains(id);
+        this.stalled = shunned.stalled().contains(id);
+    }
+
+    boolean mayReceive() {
+        return !silent && !shortOfRoom;
+    }
+
+    boolean receivesWell() {
+        return mayReceive() && !stalled;
     }
 
     int replicas() {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * out data, and even out leaders. Called again as moves finish, it comes to rest once nothing can be improved.
  *
  * <p>It starts from where replicas are and moves only what must move. A group changes by one voter at a time, and a node
- * that is merely silent keeps what it has and is given nothing. Shards cover equal ranges of a good hash, so their count
+ * that is merely silent or short of room keeps what it has and is given nothing. Shards cover equal ranges of a good hash, so their count
  * stands for their bytes.
  */
 public final class Planner {
@@ -35,7 +35,11 @@ public final class Planner {
 
     /** The groups whose wanted voters or preferred leader should change now. */
     public static List<Group> plan(ClusterMap map, Set<NodeId> silent) {
-        var draft = new DraftMap(map, silent);
+        return plan(map, silent, Shunned.NONE);
+    }
+
+    public static List<Group> plan(ClusterMap map, Set<NodeId> silent, Shunned shunned) {
+        var draft = new DraftMap(map, silent, shunned);
         var planner = new Planner(draft);
         draft.groups().forEach(planner::callOffHopelessMove);
         draft.groups().forEach(planner::repair);
@@ -49,9 +53,24 @@ public final class Planner {
     }
 
     private void callOffHopelessMove(Group group) {
-        if (group.wanted().stream().anyMatch(node -> !group.voters().contains(node) && isUnfit(node))) {
+        if (group.wanted().stream().anyMatch(node -> !group.voters().contains(node) && isHopeless(group, node))) {
             draft.want(group, group.voters());
         }
+    }
+
+    /** A newcomer that cannot take the group's files would hold up its uploads, and its repair elsewhere. */
+    private boolean isHopeless(Group group, NodeId newcomer) {
+        return draft.host(newcomer)
+                .map(host -> host.shortOfRoom || (host.stalled && !isLastResortFor(group)))
+                .orElse(true);
+    }
+
+    /** Whether the group needs repair, and only stalled nodes could take it. */
+    private boolean isLastResortFor(Group group) {
+        return draft.hostsAmong(group.voters()).size() < draft.sizeOf(group.id())
+                && draft.bestCompanion(group.id(), group.voters())
+                        .filter(Host::receivesWell)
+                        .isEmpty();
     }
 
     private void repair(Group group) {
@@ -81,7 +100,7 @@ public final class Planner {
     /** A new disk under a lost node's name takes over all its shards at once: it has the room, and often the files. */
     private Optional<Host> heirOf(NodeId lost, List<NodeId> staying) {
         return draft.hosts().stream()
-                .filter(host -> host.id.name().equals(lost.name()) && !host.silent && !staying.contains(host.id))
+                .filter(host -> host.id.name().equals(lost.name()) && host.receivesWell() && !staying.contains(host.id))
                 .findFirst();
     }
 
@@ -95,7 +114,8 @@ public final class Planner {
         int mates = DraftMap.rackMates(crowded, others);
         if (mates > 0) {
             draft.bestCompanion(group.id(), staying)
-                    .filter(host -> DraftMap.rackMates(host, others) < mates && host.moves < MAX_MOVES_PER_NODE)
+                    .filter(Host::receivesWell)
+.filter(host -> DraftMap.rackMates(host, others) < mates && host.moves < MAX_MOVES_PER_NODE)
                     .ifPresent(host -> draft.want(group, with(staying, host.id)));
         }
     }
@@ -110,7 +130,7 @@ public final class Planner {
 
     /** Moves a replica from as full a node to as empty a node as racks and the throttle allow. */
     private boolean moveOneReplica(List<Host> emptiestFirst) {
-        for (Host receiver : emptiestFirst) {
+        for (Host receiver : emptiestFirst.stream().filter(Host::receivesWell).toList()) {
             for (Host donor : emptiestFirst.reversed()) {
                 if (donor.replicas() - receiver.replicas() < 2) {
                     break;

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import java.util.function.BooleanSupplier;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
@@ -51,6 +52,20 @@ public interface Groups extends GroupCalls {
      * is asked only once the replica has applied the roster that names it as a listener.
      */
     void promoteWhen(Predicate<Replica> condition);
+
+    /** Has this node say that it is {@linkplain Holding#isBehind behind} while the condition holds. It must not block. */
+    default void behindWhen(BooleanSupplier condition) {}
+
+    /**
+     * Says that this node is taking in what its replicas lack, so that moves to it are not called off.
+     *
+     * @param bytesToCheck how much it is about to read without another word
+     */
+    default void noteHeadway(long bytesToCheck) {}
+
+    default Holding holding() {
+        return Holding.WELL;
+    }
 
     /** Whether this node's replicas are held back by witnesses that do not answer. */
     default boolean isWaitingForWitnesses() {

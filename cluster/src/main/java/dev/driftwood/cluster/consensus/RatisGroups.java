@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
@@ -49,6 +50,7 @@ import java.util.function.Supplier;
 public final class RatisGroups implements Groups, AutoCloseable {
     private final List<Consumer<Replica>> appliedListeners = new CopyOnWriteArrayList<>();
     private final List<Predicate<Replica>> promotionConditions = new CopyOnWriteArrayList<>();
+    private final List<BooleanSupplier> behindConditions = new CopyOnWriteArrayList<>();
     private final ReplicaHost host;
     private final Replicas replicas;
     private final Router router;
@@ -236,6 +238,26 @@ public final class RatisGroups implements Groups, AutoCloseable {
     @Override
     public void promoteWhen(Predicate<Replica> condition) {
         promotionConditions.add(condition);
+    }
+
+    @Override
+    public void behindWhen(BooleanSupplier condition) {
+        behindConditions.add(condition);
+    }
+
+    @Override
+    public void noteHeadway(long bytesToCheck) {
+        replicas.headway().note(bytesToCheck);
+    }
+
+    @Override
+    public Holding holding() {
+        DiskLevel disk = host.reserve().level();
+        boolean isBehind = disk == DiskLevel.FULL
+                || replicas.isWaitingForRoom()
+                || replicas.all().stream().anyMatch(LocalReplica::isDamaged)
+                || behindConditions.stream().anyMatch(BooleanSupplier::getAsBoolean);
+        return new Holding(disk != DiskLevel.ROOMY, isBehind, replicas.headway().isBeingMade());
     }
 
     /** Hands each group that this node leads to another voter, so that stopping costs no election. It leads no more. */

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.membership;
 
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.balance.Growth;
 import dev.driftwood.cluster.balance.Planner;
 import dev.driftwood.cluster.identity.NodeId;
@@ -19,14 +20,14 @@ import java.util.function.Predicate;
  *
  * @param settled every group is whole and answering, and nothing is moving or splitting, or about to: it is safe to stop a node
  * @param moving groups whose replicas are being moved
- * @param degraded groups with a voter that is suspect, lost or waiting
+ * @param degraded groups with a voter that is suspect, lost, waiting or behind
  * @param mapGroup the names of the nodes that hold the map
  */
 public record ClusterStatus(
         long epoch, boolean settled, int shards, int moving, int degraded, List<String> mapGroup, List<Node> nodes) {
 
     /**
-     * @param state one of {@code up}, {@code waiting}, {@code starved}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
+     * @param state one of {@code up}, {@code waiting}, {@code starved}, {@code behind}, {@code suspect}, {@code lost}, {@code draining} and {@code drained}
      * @param replicas the shards in which it votes
      * @param leaders the shards that prefer it as their leader
      * @param waitingFor the witnesses without which it does not vote, if it is waiting
@@ -43,8 +44,9 @@ public record ClusterStatus(
             List<String> waitingFor) {}
 
     static ClusterStatus of(
-            ClusterMap map, Set<NodeId> suspects, Predicate<NodeId> isStarved, Map<NodeId, List<String>> waiting) {
+            ClusterMap map, Set<NodeId> suspects, Predicate<NodeId> isStarved, Map<NodeId, List<String>> waiting, Set<NodeId> behind, Shunned shunned) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
+                || behind.contains(node)
                 || waiting.containsKey(node)
                 || map.member(node).map(Member::lost).orElse(true);
         int moving = count(map.groups(), group -> !group.isSettled());
@@ -53,7 +55,7 @@ public record ClusterStatus(
                 && moving == 0
                 && degraded == 0
                 && waiting.isEmpty()
-                && Planner.plan(map, Set.of()).isEmpty()
+                && Planner.plan(map, Set.of(), shunned).isEmpty()
                 && map.shards().stream().noneMatch(shard -> Growth.shouldSplit(map, shard.id(), _ -> false));
         return new ClusterStatus(
                 map.epoch(),
@@ -66,7 +68,7 @@ public record ClusterStatus(
                         .map(member -> describe(
                                 map,
                                 member,
-                                healthOf(member.id(), suspects, isStarved),
+                                healthOf(member.id(), suspects, isStarved, behind),
                                 waiting.getOrDefault(member.id(), List.of())))
                         .toList());
     }
@@ -98,11 +100,14 @@ public record ClusterStatus(
         return health;
     }
 
-    private static String healthOf(NodeId node, Set<NodeId> suspects, Predicate<NodeId> isStarved) {
+    private static String healthOf(NodeId node, Set<NodeId> suspects, Predicate<NodeId> isStarved, Set<NodeId> behind) {
         if (isStarved.test(node)) {
             return "starved";
         }
-        return suspects.contains(node) ? "suspect" : "up";
+        if (suspects.contains(node)) {
+            return "suspect";
+        }
+        return behind.contains(node) ? "behind" : "up";
     }
 
     private static int count(List<Group> groups, Predicate<Group> condition) {

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.membership;
 
+import java.util.function.Supplier;
+import dev.driftwood.cluster.consensus.Holding;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
@@ -43,12 +45,14 @@ final class Gossip implements AutoCloseable {
     private final MapCache maps;
     private final List<Address> seeds;
     private final BooleanSupplier isWaitingForWitnesses;
+    private final Supplier<Holding> holding;
     private final Chore telling = new Chore("map-telling", RESTING_INTERVAL, this::tell);
     private final Chore fetching = new Chore("map-fetching", RESTING_INTERVAL, this::fetch);
     private final AtomicReference<Optional<Address>> knowsBetter = new AtomicReference<>(Optional.empty());
     private long toldEpoch;
 
-    Gossip(Transport transport, MapCache maps, List<Address> seeds, BooleanSupplier isWaitingForWitnesses) {
+    Gossip(Transport transport, MapCache maps, List<Address> seeds, BooleanSupplier isWaitingForWitnesses, Supplier<Holding> holding) {
+        this.holding = holding;
         this.isWaitingForWitnesses = isWaitingForWitnesses;
         this.transport = transport;
         this.maps = maps;
@@ -119,8 +123,10 @@ final class Gossip implements AutoCloseable {
         if (map.isFounded() && theirs.getEpoch() > 0 && theirs.getCluster() != map.cluster()) {
             throw new CallFailed.Refused("this node belongs to another cluster");
         }
+        Holding own = holding.get();
         var reply = SyncReply.newBuilder()
                 .setNode(transport.self().toString())
+.setShortOfRoom(own.isShortOfRoom()).setBehind(own.isBehind()).setReceiving(own.isReceiving())
                 .setStarved(transport.lag().isStarved())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());
         if (theirs.getEpoch() > map.epoch()) {

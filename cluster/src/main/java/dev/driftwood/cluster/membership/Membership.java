@@ -1,5 +1,8 @@
 package dev.driftwood.cluster.membership;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.driftwood.cluster.balance.Shunned;
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -77,7 +80,7 @@ public final class Membership implements AutoCloseable {
         this.transport = transport;
         this.maps = maps;
         this.mapLog = new MapLog(groups, maps);
-        this.gossip = new Gossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses);
+        this.gossip = new Gossip(transport, maps, settings.seeds(), groups::isWaitingForWitnesses, groups::holding);
         this.discovery = new Discovery(self, settings, transport, maps, gossip);
         this.enrolment = new Enrolment(self, identity, discovery, gossip, mapLog);
         this.steward = new Steward(mapLog, gossip, settings.lostAfter());
@@ -128,7 +131,13 @@ public final class Membership implements AutoCloseable {
                                 .toList(),
                         Deadline.after(STATUS_WAIT));
         map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
-        return ClusterStatus.of(map, suspects, transport::isStarved, waiting);
+        Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
+        var shunned = new Shunned(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
+        return ClusterStatus.of(map, suspects, transport::isStarved, waiting, nodes(found.getBehindList()), shunned);
+    }
+
+    private static Set<NodeId> nodes(List<String> names) {
+        return names.stream().map(NodeId::parse).collect(Collectors.toSet());
     }
 
     /** Brings the map up to date too. */

@@ -1,5 +1,8 @@
 package dev.driftwood.cluster.membership;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.identity.NodeId;
@@ -17,7 +20,7 @@ import java.util.stream.Collectors;
 
 /**
  * One term's search for lost members, by the map's leader. Each round calls the next few members in turn, and all that
- * were silent or impaired. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
+ * were silent, impaired, short of room or receiving replicas. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
  * after 40 s at most among 600 nodes, against the minutes that it takes to be declared lost.
  */
 final class RollCall {
@@ -36,8 +39,9 @@ final class RollCall {
             Set<NodeId> overdue,
             Set<NodeId> returned,
             Set<NodeId> unfit,
-            Set<NodeId> unfitTooLong) {
-        static final Attendance FULL = new Attendance(Set.of(), Set.of(), Set.of(), Set.of(), Set.of());
+            Set<NodeId> unfitTooLong,
+ Shunned shunned) {
+        static final Attendance FULL = new Attendance(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), Shunned.NONE);
     }
 
     private final long term;
@@ -50,6 +54,10 @@ final class RollCall {
 
     /** Members whose last answer said that they are starved, or that they wait for their witnesses. */
     private Set<NodeId> impaired = Set.of();
+
+    private Set<NodeId> behind = Set.of();
+    private Set<NodeId> shortOfRoom = Set.of();
+    private final Stalls stalls = new Stalls();
 
     private int turn;
     private long lastRoundNanos = System.nanoTime();
@@ -70,6 +78,10 @@ final class RollCall {
         return impaired;
     }
 
+    Set<NodeId> behind() {
+        return behind;
+    }
+
     Attendance call() {
         ClusterMap map = mapLog.maps().current();
         List<Member> called = due(map);
@@ -87,25 +99,33 @@ final class RollCall {
         absences.record(map, answered, length, hasMajority);
         unfitness.record(map, fit, length, hasMajority);
         lastRoundNanos = now;
-        impaired = replies.entrySet().stream()
-                .filter(each -> each.getValue().getStarved() || each.getValue().getWaiting())
-                .map(each -> each.getKey().id())
-                .collect(Collectors.toUnmodifiableSet());
+        impaired = saying(replies, reply -> reply.getStarved() || reply.getWaiting());
+        behind = saying(replies, SyncReply::getBehind);
+        shortOfRoom = saying(replies, SyncReply::getShortOfRoom);
+        stalls.record(map, absences.silent(), saying(replies, SyncReply::getReceiving), length);
         Set<NodeId> returned =
                 replies.keySet().stream().filter(Member::lost).map(Member::id).collect(Collectors.toUnmodifiableSet());
-        return new Attendance(absences.silent(), absences.overdue(), returned, unfitness.silent(), unfitness.overdue());
+        return new Attendance(absences.silent(), absences.overdue(), returned, unfitness.silent(), unfitness.overdue(), new Shunned(shortOfRoom, stalls.stalled()));
+    }
+
+    private static Set<NodeId> saying(Map<Member, SyncReply> replies, Predicate<SyncReply> yes) {
+        return replies.entrySet().stream()
+                .filter(each -> yes.test(each.getValue()))
+                .map(each -> each.getKey().id())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private List<Member> due(ClusterMap map) {
         List<Member> members = map.members();
-        Set<NodeId> unfit = unfitness.silent();
+        Set<NodeId> watched = Stream.of(unfitness.silent(), impaired, behind, shortOfRoom, stalls.receivers())
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
         var due = new ArrayList<Member>();
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
             if (Math.floorMod(i - turn, members.size()) < CALLED_IN_TURN
                     || member.lost()
-                    || unfit.contains(member.id())
-                    || impaired.contains(member.id())) {
+                    || watched.contains(member.id())) {
                 due.add(member);
             }
         }

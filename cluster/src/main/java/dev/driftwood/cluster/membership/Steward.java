@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.membership;
 
+import java.util.List;
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
@@ -45,6 +46,7 @@ final class Steward implements AutoCloseable {
     private final Chore calling = new Chore("roll-call", RollCall.INTERVAL, this::callRoll);
     private volatile Attendance attendance = Attendance.FULL;
     private volatile Set<NodeId> impaired = Set.of();
+    private volatile Set<NodeId> behind = Set.of();
     private @Nullable RollCall rollCall;
     private @Nullable Grounds contentWith;
 
@@ -58,10 +60,8 @@ final class Steward implements AutoCloseable {
         transport.serve(
                 ABSENTEES,
                 (_, _) -> Absentees.newBuilder()
-                        .addAllNodes(attendance.silent().stream()
-                                .map(NodeId::toString)
-                                .toList())
-                        .addAllImpaired(impaired.stream().map(NodeId::toString).toList())
+.addAllNodes(names(attendance.silent())).addAllImpaired(names(impaired)).addAllBehind(names(behind))
+.addAllShortOfRoom(names(attendance.shunned().shortOfRoom())).addAllStalled(names(attendance.shunned().stalled()))
                         .build());
         mapLog.groups().onApplied(replica -> {
             if (replica.group().equals(GroupId.MAP)) {
@@ -78,6 +78,10 @@ final class Steward implements AutoCloseable {
         revising.close();
     }
 
+    private static List<String> names(Set<NodeId> nodes) {
+        return nodes.stream().map(NodeId::toString).toList();
+    }
+
     private void callRoll() {
         Optional<Long> term =
                 mapLog.groups().replica(GroupId.MAP).filter(Replica::isLeader).map(Replica::term);
@@ -91,6 +95,7 @@ final class Steward implements AutoCloseable {
             }
             attendance = rollCall.call();
             impaired = rollCall.impaired();
+            behind = rollCall.behind();
         }
     }
 

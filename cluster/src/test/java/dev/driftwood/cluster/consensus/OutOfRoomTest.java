@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -122,6 +124,38 @@ class OutOfRoomTest {
             assertThat(cramped.items()).startsWith("saved");
             assertThat(cramped.hasRetired()).isFalse();
             assertThat(cramped.shardFolder().resolve("damaged")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aFullVoterIsSentWhatANewLeaderNeedsOnceTheGroupCannotDoWithoutIt() throws Exception {
+        Path disk = Files.createDirectory(folder.resolve("n2"));
+        mountDisk(disk, "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            Node full = cluster.node(2);
+            long used = disk.toFile().getTotalSpace() - disk.toFile().getUsableSpace();
+            run("mount", "-o", "remount,size=" + (used + (14 << 20)), disk.toString());
+            cluster.runUntil(() -> full.groups().holding().isBehind());
+            cluster.node(0).append("more");
+            cluster.node(0).stop();
+
+            assertThat(cluster.node(1).items()).containsExactly("saved", "more");
+            assertThat(full.groups().holding().isShortOfRoom()).isTrue();
+        }
+    }
+
+    @Test
+    void aReadAtAReplicaThatItsDiskHoldsUpIsAnsweredByAnother() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            Node stalled = cluster.node(1);
+            var read = new FutureTask<>(stalled::items);
+
+            List<String> items = Gates.whileStalled(stalled.replica().orElseThrow(), () -> {
+                Thread.startVirtualThread(read);
+                return read.get(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            });
+
+            assertThat(items).containsExactly("saved");
         }
     }
 

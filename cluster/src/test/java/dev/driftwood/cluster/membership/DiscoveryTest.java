@@ -3,6 +3,7 @@ package dev.driftwood.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.cluster.consensus.Holding;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.MapCache;
@@ -150,7 +151,7 @@ class DiscoveryTest {
         var network =
                 new Transport.Settings(self.address(), self.address(), new Secret("the cluster's own secret"), 1 << 24);
         var transport = new Transport(self.id(), network, maps, new SimpleMeterRegistry());
-        var gossip = new Gossip(transport, maps, seeds, () -> false);
+        var gossip = new Gossip(transport, maps, seeds, () -> false, () -> Holding.WELL);
         var node = new Node(disk, maps, transport, gossip, new Discovery(self, settings, transport, maps, gossip));
         node.discovery.serve();
         gossip.start();

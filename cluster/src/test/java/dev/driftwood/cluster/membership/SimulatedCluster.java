@@ -2,6 +2,7 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.balance.Shunned;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.balance.Growth;
 import dev.driftwood.cluster.balance.Planner;
@@ -48,6 +49,11 @@ final class SimulatedCluster {
 
     /** Nodes that answer, but have been starved of CPU for as long as it takes to be declared lost. */
     final Set<NodeId> starved = new HashSet<>();
+
+    /** No move to these ever ends. */
+    final Set<NodeId> stuck = new HashSet<>();
+
+    Shunned shunned = Shunned.NONE;
 
     /** Who received each replica of a shard that was copied. */
     final List<NodeId> copies = new ArrayList<>();
@@ -119,7 +125,7 @@ final class SimulatedCluster {
                     .filter(node -> !group.voters().contains(node))
                     .toList();
             assertThat(newcomers).as("voters added to %s at once", group.id()).hasSizeLessThan(2);
-            if (group.isSettled() || newcomers.stream().anyMatch(silent::contains)) {
+            if (group.isSettled() || newcomers.stream().anyMatch(node -> silent.contains(node) || stuck.contains(node))) {
                 continue;
             }
             waiting = true;
@@ -171,7 +177,7 @@ final class SimulatedCluster {
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of()).nodes().stream()
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned).nodes().stream()
                 .filter(node -> node.state().equals("up"))
                 .mapToInt(measure)
                 .summaryStatistics();
@@ -192,7 +198,7 @@ final class SimulatedCluster {
     }
 
     private boolean revise(Set<NodeId> returned) {
-        var attendance = new Attendance(silent, overdue, returned, withStarved(silent), withStarved(overdue));
+        var attendance = new Attendance(silent, overdue, returned, withStarved(silent), withStarved(overdue), shunned);
         Optional<ClusterMap> next = Revision.of(map, attendance);
         next.ifPresent(revised -> apply(MapCommand.newBuilder().setRevise(MapUpdates.between(map, revised))));
         return next.isPresent();

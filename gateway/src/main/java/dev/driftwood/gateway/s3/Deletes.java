@@ -37,7 +37,8 @@ final class Deletes {
 
     Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
         WriteResult.Written written = delete(name, Preconditions.forWrite(request, name, caller), Api.deadline());
-        return Response.empty(204).with(ObjectHeaders.VERSION, written.version());
+        Response response = Response.empty(204);
+        return written.version() == 0 ? response : response.with(ObjectHeaders.VERSION, written.version());
     }
 
     Response many(String bucket, Request request, Caller caller) throws IOException {

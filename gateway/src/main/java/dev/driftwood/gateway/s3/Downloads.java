@@ -35,6 +35,10 @@ final class Downloads {
 
     private static final Duration BOOKING_INTERVAL = Duration.ofMillis(250);
 
+    private interface Sink {
+        void write(ByteBuffer bytes) throws IOException;
+    }
+
     private final Storage storage;
 
     Downloads(Storage storage) {
@@ -69,9 +73,19 @@ final class Downloads {
         bookAtTheDisk(slice, toBegin.atMost(WAIT_FOR_THE_DISK));
         ObjectVersion object = slice.object();
         boolean isHere = storage.store().hasHere(object.name(), object.version(), slice.offset());
-        int bufferBytes = (int) Math.min(slice.length(), isHere ? LOCAL_BUFFER_BYTES : SliceChannel.BUFFER_BYTES);
+        // A short download must end in time and not be broken off, so it begins only once its bytes are in memory.
+        boolean isShort = slice.length() <= SliceChannel.FEW_BYTES;
+        long most = isHere ? LOCAL_BUFFER_BYTES : isShort ? SliceChannel.FEW_BYTES : SliceChannel.BUFFER_BYTES;
+        int bufferBytes = (int) Math.min(slice.length(), most);
+        boolean readsTwice = isShort
+                && bufferBytes < slice.length()
+                && !storage.store().isAtHand(object.name(), object.version(), slice.offset(), (int) slice.length());
         try (var _ = storage.admission().admit(bufferBytes)) {
-            sendChecked(slice, body, bufferBytes, toBegin);
+            if (readsTwice) {
+                // The first reading fills the page cache, which a slow client cannot hold on to.
+                readChecked(slice, bufferBytes, toBegin, _ -> {});
+            }
+            readChecked(slice, bufferBytes, toBegin, body::write);
         }
     }
 
@@ -94,12 +108,16 @@ final class Downloads {
     }
 
     /** It sends the very bytes that were checked. A file that the kernel sent could be damaged after its check. */
-    private void sendChecked(Slice slice, ResponseBody body, int bufferBytes, Deadline toBegin) throws IOException {
+    private void readChecked(Slice slice, int bufferBytes, Deadline toBegin, Sink sink) throws IOException {
         ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(bufferBytes);
         try (var source = new SliceChannel(storage.store(), List.of(slice), toBegin)) {
             ByteBuffer buffer = memory.nioBuffer(0, bufferBytes);
             while (source.read(buffer.clear()) > 0) {
-                body.write(buffer.flip());
+                // What fits in the buffer is read whole before any of it is sent.
+                while (bufferBytes == slice.length() && buffer.hasRemaining()) {
+                    var _ = source.read(buffer);
+                }
+                sink.write(buffer.flip());
             }
         } finally {
             memory.release();

@@ -21,7 +21,7 @@ final class SliceChannel implements ReadableByteChannel {
     private static final Duration PATIENCE_MIDWAY = Duration.ofSeconds(30);
 
     /** Little is thrown away with so few bytes, and their client is promised an answer within 10 s. */
-    private static final long FEW_BYTES = 4 << 20;
+    static final long FEW_BYTES = 4 << 20;
 
     private static final Duration LEAST_PATIENCE_MIDWAY = Duration.ofSeconds(1);
 

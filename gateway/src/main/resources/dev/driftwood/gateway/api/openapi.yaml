@@ -907,7 +907,7 @@ components:
               role: {enum: [storage, compute]}
               rack: {type: string}
               address: {type: string}
-              state: {enum: [up, waiting, starved, suspect, lost, draining, drained]}
+              state: {enum: [up, waiting, starved, behind, suspect, lost, draining, drained]}
               replicas: {type: integer}
               leaders: {type: integer}
               waiting_for: {type: array, items: {type: string}, description: The witnesses without which it does not vote}

@@ -16,6 +16,7 @@ function busyShare(now) {
 // Why a node is not ready: in its own words if it answers, and otherwise as the cluster sees it.
 function problemOf(node, now) {
   if (node.waiting_for.length) return `Does not vote until these witnesses answer: ${node.waiting_for.join(", ")}`;
+  if (node.state === "behind") return "Lacks some of its shards' data: its disk is full, or it is fetching what it missed.";
   if (now) return now.not_ready?.message;
   if (node.state === "drained") return undefined;
   if (node.state === "lost") return "Given up as lost. Its replicas are rebuilt on other nodes.";

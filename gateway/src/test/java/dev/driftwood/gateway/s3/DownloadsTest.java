@@ -2,6 +2,11 @@ package dev.driftwood.gateway.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.driftwood.store.object.StoreException;
+import java.net.HttpURLConnection;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.load.AdmissionController;
@@ -37,6 +42,10 @@ class DownloadsTest {
     private final CompletableFuture<Deadline> lookUp = new CompletableFuture<>();
     private final List<Read> reads = new CopyOnWriteArrayList<>();
 
+    private final List<Integer> statuses = new CopyOnWriteArrayList<>();
+    private volatile boolean isHere;
+    private volatile long unavailableFrom = Long.MAX_VALUE;
+
     private record Read(Deadline patience, Deadline deadline) {}
 
     @Test
@@ -63,6 +72,16 @@ class DownloadsTest {
                 .isGreaterThan(lookUp.join().nanoTime());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShortDownloadWhoseBytesAreLateDoesNotBegin(boolean isHere) throws IOException {
+        this.isHere = isHere;
+        unavailableFrom = 2 * MIB;
+
+        assertThatIOException().isThrownBy(() -> download(3 * MIB));
+        assertThat(statuses).doesNotContain(200);
+    }
+
     private void download(int size) throws IOException {
         var content = new byte[size];
         new Random(size).nextBytes(content);
@@ -73,11 +92,15 @@ class DownloadsTest {
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Optional.empty(),
                         HttpLimits.within(MIB),
-                        exchange -> exchange.send(downloads.serve(NAME, exchange.request())));
-                var body = URI.create("http://localhost:" + server.address().getPort() + "/" + NAME)
-                        .toURL()
-                        .openStream()) {
-            assertThat(body.readAllBytes()).isEqualTo(content);
+                        exchange -> exchange.send(downloads.serve(NAME, exchange.request())))
+) {
+            var link = (HttpURLConnection) URI.create("http://localhost:" + server.address().getPort() + "/" + NAME)
+                    .toURL()
+                    .openConnection();
+            statuses.add(link.getResponseCode());
+            try (var body = link.getInputStream()) {
+                assertThat(body.readAllBytes()).isEqualTo(content);
+            }
         }
     }
 
@@ -88,7 +111,8 @@ class DownloadsTest {
                 lookUp.complete((Deadline) arguments[1]);
                 yield Optional.of(new ObjectVersion(NAME, 1, content.length, "", Instant.EPOCH, Metadata.NONE));
             }
-            case "hasHere", "isAtHand" -> false;
+            case "hasHere" -> isHere;
+            case "isAtHand" -> false;
             case "prefetch" -> true;
             case "reader" -> readerOf(content);
             default -> throw new UnsupportedOperationException(method.getName());
@@ -102,6 +126,9 @@ class DownloadsTest {
             @Override
             public int read(long offset, ByteBuffer into, Deadline patience, Deadline deadline) {
                 reads.add(new Read(patience, deadline));
+                if (offset >= unavailableFrom) {
+                    throw new StoreException.Unavailable("no holder gave the bytes in time", null);
+                }
                 int count = into.remaining();
                 into.put(content, (int) offset, count);
                 return count;

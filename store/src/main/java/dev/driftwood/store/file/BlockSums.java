@@ -14,6 +14,9 @@ public final class BlockSums {
     private final IntStream.Builder sums = IntStream.builder();
     private long size;
 
+    /** Where the last block ends that has its sum. */
+    private long endedAt;
+
     public BlockSums(Ticket ticket) {
         this.ticket = ticket;
     }
@@ -31,6 +34,15 @@ public final class BlockSums {
         }
     }
 
+    /** Adds a stand-in for a whole block that nobody has, with a sum that it fails. */
+    public void addLostBlock(ByteBuffer standIn) {
+        blockCrc.update(standIn.duplicate());
+        size += standIn.remaining();
+        sums.add(~FileFormat.sum(blockCrc, ticket, FileFormat.blocks(size) - 1));
+        blockCrc.reset();
+        endedAt = size;
+    }
+
     /** How much content there has been. */
     public long size() {
         return size;
@@ -38,7 +50,7 @@ public final class BlockSums {
 
     /** Ends the content, and returns its checksums and the footer. */
     public ByteBuffer trailer() {
-        if (size % BLOCK_BYTES != 0) {
+        if (size > endedAt) {
             endBlock();
         }
         ByteBuffer trailer = ByteBuffer.allocate((int) (FileFormat.lengthOnDisk(size) - size));
@@ -49,5 +61,6 @@ public final class BlockSums {
     private void endBlock() {
         sums.add(FileFormat.sum(blockCrc, ticket, FileFormat.blocks(size) - 1));
         blockCrc.reset();
+        endedAt = size;
     }
 }

@@ -2,6 +2,9 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
+import java.time.Duration;
+import java.util.function.Supplier;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +35,9 @@ public final class CheckedFile implements AutoCloseable {
     private static final int MAX_IDLE_SCRATCH_BUFFERS = 32;
     private static final BlockingQueue<ByteBuffer> SCRATCH = new ArrayBlockingQueue<>(MAX_IDLE_SCRATCH_BUFFERS);
 
+    /** For work that no request waits for, or whose caller is on another node and has its own deadline. */
+    private static final Supplier<Deadline> ENDLESS = () -> Deadline.after(Duration.ofHours(1));
+
     private final Path path;
     private final StoredFile file;
     private final FileChannel channel;
@@ -40,6 +46,9 @@ public final class CheckedFile implements AutoCloseable {
     private final CRC32C crc = new CRC32C();
     private final ByteBuffer sums = ByteBuffer.allocate(SUMS_PER_LOAD * Integer.BYTES);
     private long firstLoadedSum = -1;
+
+    /** The last read that was handed to the disk's queue. */
+    private CompletableFuture<?> atTheDisk = CompletableFuture.completedFuture(null);
 
     /** Returns how many bytes it read. It may be repeated. */
     private interface Step {
@@ -66,17 +75,26 @@ public final class CheckedFile implements AutoCloseable {
 
     /** Fills {@code into} with the content from {@code offset} on. After a failure its position has not moved. */
     public void read(long offset, ByteBuffer into) throws IOException {
-        read(offset, into, 0);
+        read(offset, into, 0, ENDLESS);
     }
 
-    /** @param expectedEnd if the page cache is missed, everything up to here is prefetched */
-    public void read(long offset, ByteBuffer into, long expectedEnd) throws IOException {
+    /**
+     * @param expectedEnd if the page cache is missed, everything up to here is prefetched
+     * @param patience how long to wait for the disk. It is asked again when that has run out
+     * @throws DiskTooSlowException after which this file may only be closed
+     */
+    public void read(long offset, ByteBuffer into, long expectedEnd, Supplier<Deadline> patience) throws IOException {
         int length = into.remaining();
         Objects.checkFromIndexSize(offset, length, file.getSize());
         for (int done = 0; done < length; ) {
             long at = offset + done;
             ByteBuffer room = into.slice(into.position() + done, Math.min(length - done, STEP_BYTES));
-            done += sparingTheCarrier(at, room.capacity(), expectedEnd, () -> readStep(at, room.clear()));
+            var lent = new LentBuffer(room);
+            try {
+                done += sparingTheCarrier(at, room.capacity(), expectedEnd, patience, () -> lent.readStep(at));
+            } finally {
+                lent.takeBack();
+            }
         }
         into.position(into.limit());
     }
@@ -89,7 +107,7 @@ public final class CheckedFile implements AutoCloseable {
         for (long at = first; at < end; at += STEP_BYTES) {
             long from = at;
             int step = (int) Math.min(STEP_BYTES, end - from);
-            sparingTheCarrier(from, step, 0, () -> verifyStep(from, step));
+            sparingTheCarrier(from, step, 0, ENDLESS, () -> verifyStep(from, step));
         }
     }
 
@@ -107,7 +125,7 @@ public final class CheckedFile implements AutoCloseable {
     public void verifyFooter() throws IOException {
         long length = FileFormat.lengthOnDisk(file.getSize());
         ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
-        sparingTheCarrier(length, Long.BYTES, 0, () -> {
+        sparingTheCarrier(length, Long.BYTES, 0, ENDLESS, () -> {
             fill(footer.clear(), length - Long.BYTES);
             return Long.BYTES;
         });
@@ -171,7 +189,7 @@ public final class CheckedFile implements AutoCloseable {
      * consensus too. A step that misses the page cache is therefore begun again by a platform thread. It holds no scratch
      * buffer meanwhile, since thousands may be waiting.
      */
-    private int sparingTheCarrier(long offset, int length, long expectedEnd, Step step) throws IOException {
+    private int sparingTheCarrier(long offset, int length, long expectedEnd, Supplier<Deadline> patience, Step step) throws IOException {
         try {
             return step.run();
         } catch (NotCached _) {
@@ -180,17 +198,18 @@ public final class CheckedFile implements AutoCloseable {
                         path, file.getSize(), offset, expectedEnd - offset, since.getAsLong(), Optional.empty());
             }
         }
-        prefetcher.await(path, offset, since.getAsLong());
-        prefetcher.await(path, offset + length - 1, since.getAsLong());
+        prefetcher.await(path, offset, since.getAsLong(), patience);
+        prefetcher.await(path, offset + length - 1, since.getAsLong(), patience);
         try {
             return step.run();
         } catch (NotCached _) {
-            return runAtTheDisk(offset, length, step);
+            return runAtTheDisk(offset, length, patience, step);
         }
     }
 
-    private int runAtTheDisk(long offset, int length, Step step) throws IOException {
+    private int runAtTheDisk(long offset, int length, Supplier<Deadline> patience, Step step) throws IOException {
         var result = new CompletableFuture<Integer>();
+        atTheDisk = result;
         prefetcher.disk().submit(since.getAsLong(), offset / STEP_BYTES, Math.max(length, BLOCK_BYTES), () -> {
             try {
                 result.complete(step.run());
@@ -198,6 +217,7 @@ public final class CheckedFile implements AutoCloseable {
                 result.completeExceptionally(e);
             }
         });
+        DiskTooSlowException.unlessDone(result, patience);
         try {
             return result.join();
         } catch (CompletionException e) {
@@ -258,8 +278,52 @@ public final class CheckedFile implements AutoCloseable {
         return idle != null ? idle : ByteBuffer.allocateDirect(STEP_BYTES);
     }
 
+    /** A channel's closing waits for its reads, so one that was given up on closes it when it ends. */
     @Override
     public void close() throws IOException {
-        channel.close();
+        if (atTheDisk.isDone()) {
+            channel.close();
+            return;
+        }
+        var _ = atTheDisk.whenComplete((_, _) -> {
+            try {
+                channel.close();
+            } catch (IOException _) {
+                // Nothing was written through it.
+            }
+        });
+    }
+
+    /** The caller's buffer. A read at the disk may outlast the caller's wait, and must then leave the buffer alone. */
+    private final class LentBuffer {
+        private final Thread caller = Thread.currentThread();
+        private final ByteBuffer room;
+        private volatile boolean isTakenBack;
+
+        LentBuffer(ByteBuffer room) {
+            this.room = room;
+        }
+
+        int readStep(long offset) throws IOException {
+            if (Thread.currentThread().equals(caller)) {
+                return CheckedFile.this.readStep(offset, room.clear());
+            }
+            ByteBuffer scratch = borrowScratch();
+            try {
+                int count = isTakenBack ? 0 : CheckedFile.this.readStep(offset, scratch.slice(0, room.capacity()));
+                synchronized (this) {
+                    if (!isTakenBack) {
+                        room.clear().put(0, scratch, 0, count);
+                    }
+                }
+                return count;
+            } finally {
+                returnScratch(scratch);
+            }
+        }
+
+        synchronized void takeBack() {
+            isTakenBack = true;
+        }
     }
 }

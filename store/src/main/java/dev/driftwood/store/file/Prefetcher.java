@@ -2,6 +2,8 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.CheckedFile.STEP_BYTES;
 
+import java.util.function.Supplier;
+import dev.driftwood.cluster.Deadline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -88,13 +90,15 @@ final class Prefetcher {
     }
 
     /** Waits for the prefetch of the step with this offset, and of the file's checksums, if those are under way. */
-    void await(Path path, long offset, long since) {
-        Stream.of(CHECKSUMS, offset / STEP_BYTES)
+    void await(Path path, long offset, long since, Supplier<Deadline> patience) throws DiskTooSlowException {
+        List<Queued> steps = Stream.of(CHECKSUMS, offset / STEP_BYTES)
                 .map(index -> queued.computeIfPresent(
                         new Step(path, index), (_, step) -> new Queued(disk.promote(step.read(), since), step.ended())))
                 .filter(Objects::nonNull)
-                .toList()
-                .forEach(step -> step.ended().join());
+                .toList();
+        for (Queued step : steps) {
+            DiskTooSlowException.unlessDone(step.ended(), patience);
+        }
     }
 
     /** A reader loads checksums a whole group at a time. */

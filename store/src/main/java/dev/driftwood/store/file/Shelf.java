@@ -30,7 +30,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * This node's files. A file reaches its place only whole, checked and synced, and never changes there. That place
+ * This node's files. A file reaches its place only checked and synced, and whole unless a block is lost everywhere. It never changes there. That place
  * depends on its key's hash and not on its shard, so a split moves no file.
  *
  * <pre>
@@ -173,15 +173,35 @@ public final class Shelf {
         try {
             if (!confirm(file, System::nanoTime)) {
                 verify(source, file, System::nanoTime);
-                sync(source);
-                Files.createDirectories(folderOf(file.getTicket()));
-                Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
-                syncFolders(file.getTicket());
+                place(file, source);
             }
         } finally {
             lock.unlock();
             Files.deleteIfExists(source);
         }
+    }
+
+    /**
+     * Makes a draft with {@linkplain BlockSums#addLostBlock lost blocks} a durable file, so that the rest of it keeps its
+     * copies. It never replaces a file of full length, whose damaged blocks are all that is left of those.
+     */
+    public void keepRemains(StoredFile file, Draft draft) throws IOException {
+        ReentrantLock lock = sealLockOf(file.getTicket());
+        lock.lock();
+        try {
+            if (!has(file)) {
+                place(file, draft.path());
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void place(StoredFile file, Path source) throws IOException {
+        sync(source);
+        Files.createDirectories(folderOf(file.getTicket()));
+        Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
+        syncFolders(file.getTicket());
     }
 
     /** Shows every sealed file, a batch at a time. The hashes in one batch are close. */

@@ -4,6 +4,8 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.driftwood.cluster.Deadline;
+import java.time.Duration;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +19,9 @@ import java.util.zip.CRC32C;
  * that has not arrived fails its checksum like any other wrong one. Thread-safe.
  */
 public final class SparseFile {
+    /** The holders have the same bytes. */
+    private static final Duration PATIENCE_WITH_THE_DISK = Duration.ofSeconds(1);
+
     private final Path path;
     private final StoredFile file;
     private final DiskSpace space;
@@ -53,7 +58,8 @@ public final class SparseFile {
     /** As {@link CheckedFile#read}. */
     public void read(long offset, ByteBuffer into) throws IOException {
         try (CheckedFile checked = new CheckedFile(path, file, prefetcher, System::nanoTime)) {
-            checked.read(offset, into);
+            Deadline deadline = Deadline.after(PATIENCE_WITH_THE_DISK);
+            checked.read(offset, into, 0, () -> deadline);
         }
     }
 

@@ -3,7 +3,8 @@ package dev.driftwood.store.object;
 /** How a write ended, for good. Only {@link Written} changed anything. */
 public sealed interface WriteResult {
     /**
-     * Saved on a majority. A delete takes a version too, with size 0 and an empty ETag, even if the key was absent.
+     * Saved on a majority. A delete takes a version too, with size 0 and an empty ETag, even if the key was absent. Only while
+     * its shard has no room does a delete of an absent key write nothing, and give version 0.
      */
     record Written(long version, long size, String etag) implements WriteResult {}
 

@@ -1,5 +1,7 @@
 package dev.driftwood.store.peer;
 
+import java.nio.file.NoSuchFileException;
+import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -147,7 +149,11 @@ public final class FileService {
             return Status.DONE;
         } catch (IOException failure) {
             losses.report(range.getFile(), failure);
-            return Status.NO_SOUND_COPY;
+            return switch (failure) {
+                case DamagedFileException _ -> Status.DAMAGED;
+                case NoSuchFileException _ -> Status.ABSENT;
+                default -> Status.NO_SOUND_COPY;
+            };
         }
     }
 

@@ -104,7 +104,7 @@ public final class Puller {
             Answer answer = askHolder(source.node(), range, deadline);
             if (answer.bytes().isPresent()) {
                 return answer.bytes();
-            } else if (answer.status() == Status.NO_SOUND_COPY) {
+            } else if (answer.status() == Status.NO_SOUND_COPY || answer.status() == Status.ABSENT) {
                 maps.refreshFrom(source.node());
             }
         }
@@ -116,10 +116,27 @@ public final class Puller {
         return sources(file, Optional.empty()).stream().findFirst().map(source -> transport.diskLoadOf(source.node()));
     }
 
+    /** Whether each of the nodes answers that the range is damaged or absent there. */
+    public boolean isLostOn(Collection<NodeId> nodes, StoredFile file, long offset, int length) {
+        PullRange range = range(file, offset, length).setIsBackground(true).build();
+        return notGivenUp(nodes).stream()
+                .map(node -> ask(node, range, PATIENCE_WITH_A_COPY, Deadline.after(PATIENCE_WITH_A_COPY)).status())
+                .allMatch(status -> status == Status.DAMAGED || status == Status.ABSENT);
+    }
+
+    /** Waiting for the word of a node that is declared lost would keep its shard from ever replacing it. A majority must still speak. */
+    private List<NodeId> notGivenUp(Collection<NodeId> nodes) {
+        ClusterMap map = maps.current();
+        List<NodeId> left = nodes.stream()
+                .filter(node -> map.member(node).filter(Member::lost).isEmpty() || !liveness.isSuspect(node))
+                .toList();
+        return 2 * left.size() > nodes.size() ? left : List.copyOf(nodes);
+    }
+
     /** Whether each of the nodes answers that it has nothing of the file. */
     public boolean isAbsentFrom(Collection<NodeId> nodes, StoredFile file) {
         try {
-            for (NodeId node : nodes) {
+            for (NodeId node : notGivenUp(nodes)) {
                 if (transport
                                 .call(node, FileService.SEEK, file, Deadline.after(LEAST_PATIENCE))
                                 .getStatus()

@@ -162,6 +162,11 @@ public final class Shards {
         return isHere(of(key));
     }
 
+    /** See {@link Groups#noteHeadway}. */
+    public void noteHeadway(long bytesToCheck) {
+        groups.noteHeadway(bytesToCheck);
+    }
+
     public boolean isLedHere(ShardId shard) {
         return groups.replica(shard).map(Replica::isLeader).orElse(false);
     }

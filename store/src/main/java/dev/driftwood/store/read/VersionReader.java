@@ -1,5 +1,8 @@
 package dev.driftwood.store.read;
 
+import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import java.util.Optional;
+import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.CheckedFile;
@@ -25,7 +28,9 @@ final class VersionReader implements ObjectReader {
 
     private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
 
-    /** Copies that are damaged in different places still make a whole, if the places are this far apart. */
+    /** A reader that waits for this node's disk looks this often whether it has stalled. */
+    private static final Duration LOOK_AT_THE_DISK = Duration.ofSeconds(1);
+
     private static final int STEP_BYTES = FileService.CHUNK_BYTES;
 
     private static final int MAX_AHEAD_BYTES = 4 << 20;
@@ -88,14 +93,14 @@ final class VersionReader implements ObjectReader {
     private void readFile(
             StoredFile file, long offset, ByteBuffer into, long expectedEnd, Deadline patience, Deadline deadline) {
         int length = into.remaining();
-        for (boolean mayYield = true; !readLocally(file, offset, into, expectedEnd, mayYield); mayYield = false) {
+        for (boolean mayYield = true; !readLocally(file, offset, into, expectedEnd, mayYield, deadline); mayYield = false) {
             // A holder that turns to others for one damaged chunk will probably have the next.
             if (!node.shards().isHere(key) || node.disks().isOutpacedHere(key)) {
                 long wholeChunksEnd =
                         expectedEnd >= file.getSize() ? expectedEnd : expectedEnd - expectedEnd % STEP_BYTES;
                 node.remote().readAhead(file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
             }
-            if (node.remote().read(file, offset, into, deadline)) {
+            if (node.remote().read(file, offset, into, deadline) || readBlockByBlock(file, offset, into, deadline)) {
                 return;
             }
             if (!deadline.pause(node.disks().isAnyStalled(key) ? STALLED_RETRY_PAUSE : RETRY_PAUSE)) {
@@ -106,12 +111,33 @@ final class VersionReader implements ObjectReader {
         }
     }
 
+    /** Copies that are all damaged within one chunk, but in different blocks, still make a whole. */
+    private boolean readBlockByBlock(StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
+        int length = into.remaining();
+        if (offset % BLOCK_BYTES + length <= BLOCK_BYTES || node.disks().isAnyStalled(key)) {
+            return false;
+        }
+        for (int done = 0; done < length; ) {
+            long at = offset + done;
+            int size = (int) Math.min(length - done, BLOCK_BYTES - at % BLOCK_BYTES);
+            ByteBuffer block = into.slice(into.position() + done, size);
+            if (deadline.hasPassed()
+                    || (!readLocally(file, at, block, 0, true, deadline)
+                            && node.puller().pull(file, at, size, Optional.empty(), deadline).map(block::put).isEmpty())) {
+                return false;
+            }
+            done += size;
+        }
+        into.position(into.limit());
+        return true;
+    }
+
     private static Deadline forLookUp(Deadline patience, Deadline deadline) {
         return deadline.atMost(Collections.max(List.of(patience.remaining(), SHORTEST_LOOK_UP)));
     }
 
     /** Returns whether the read succeeded. If it may yield, it leaves the read to a holder with a far quicker disk. */
-    private boolean readLocally(StoredFile file, long offset, ByteBuffer into, long expectedEnd, boolean mayYield) {
+    private boolean readLocally(StoredFile file, long offset, ByteBuffer into, long expectedEnd, boolean mayYield, Deadline deadline) {
         int length = into.remaining();
         try {
             if (opened == null || !opened.file().equals(file)) {
@@ -125,9 +151,12 @@ final class VersionReader implements ObjectReader {
             if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInPageCache(offset, length)) {
                 return false;
             }
-            bytes.read(offset, into, Math.min(expectedEnd, offset + MAX_AHEAD_BYTES));
+            bytes.read(offset, into, Math.min(expectedEnd, offset + MAX_AHEAD_BYTES), () -> deadline.atMost(mayYield && node.disks().isOutpacedHere(key) ? Duration.ZERO : LOOK_AT_THE_DISK));
             node.readHere().increment(length);
             return true;
+        } catch (DiskTooSlowException _) {
+            close();
+            return false;
         } catch (IOException failure) {
             node.losses().report(file, failure);
             close();

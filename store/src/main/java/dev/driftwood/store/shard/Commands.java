@@ -1,5 +1,9 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.object.WriteResult;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Mutation;
@@ -82,5 +86,14 @@ public final class Commands {
                             case Condition.EtagIs(String etag) -> wire.setEtagIs(etag);
                             case Condition.EtagIsNot(String etag) -> wire.setEtagIsNot(etag);
                         });
+    }
+
+    /** What a delete comes to if it would remove nothing from a key that stands so. */
+    public static Optional<WriteResult> resultOfIdleDelete(Write.Builder delete, Located key) {
+        Optional<Version> current = key.hasVersion() ? Optional.of(key.getVersion()) : Optional.empty();
+        if (!KeyChange.holds(delete.getPrecondition(), current)) {
+            return Optional.of(new WriteResult.ConditionFailed(current.isPresent()));
+        }
+        return current.isPresent() ? Optional.empty() : Optional.of(new WriteResult.Written(0, 0, ""));
     }
 }

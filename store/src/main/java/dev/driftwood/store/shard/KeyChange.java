@@ -53,7 +53,7 @@ final class KeyChange {
         if (write.getNoSuchBucket()) {
             return new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
         }
-        if (!holds(write.getPrecondition())) {
+        if (!holds(write.getPrecondition(), current)) {
             return new WriteResult.ConditionFailed(current.isPresent());
         }
         return switch (write.getChangeCase()) {
@@ -64,7 +64,7 @@ final class KeyChange {
         };
     }
 
-    private boolean holds(Precondition condition) {
+    static boolean holds(Precondition condition, Optional<Version> current) {
         Optional<String> etag = current.map(Version::getEtag);
         return switch (condition.getKindCase()) {
             case KIND_NOT_SET -> true;

@@ -79,7 +79,9 @@ final class Clockwork implements Chore.Round {
     }
 
     private void reportRoom(ShardState state) throws NotApplied, OutcomeUnknown {
-        boolean cramped = node.shelf().space().isCramped();
+        // A newcomer without room is sent away instead.
+        boolean cramped = node.shelf().space().isCramped()
+                && shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self())).orElse(false);
         if (cramped != state.containsCramped(node.self().name())) {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);

@@ -1,5 +1,8 @@
 package dev.driftwood.store.upkeep;
 
+import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import java.util.Optional;
+import dev.driftwood.store.peer.Shards;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.store.file.BlockSums;
@@ -19,33 +22,36 @@ import java.util.Set;
 
 /**
  * Rebuilds one file on this node. Each chunk comes from the local copy if it is sound there, so a flipped bit costs one
- * chunk of traffic, and copies that are all damaged in different places still make a whole. Thread-safe.
+ * chunk of traffic. A chunk that nobody has whole is put together block by block, so copies that are all damaged in
+ * different blocks still make a whole. Thread-safe.
  */
 final class Fetcher {
     private static final Duration CHUNK_PATIENCE = Duration.ofSeconds(30);
 
+    private final Shards shards;
     private final Shelf shelf;
     private final Puller puller;
     private final Throttle throttle;
     private final Counter files;
     private final Counter bytes;
 
-    Fetcher(Shelf shelf, Puller puller, long bytesPerSecond, MeterRegistry meters) {
-        this.shelf = shelf;
+    Fetcher(Upkeep.Node node, Puller puller, MeterRegistry meters) {
+        this.shards = node.shards();
+        this.shelf = node.shelf();
         this.puller = puller;
-        this.throttle = new Throttle(bytesPerSecond);
+        this.throttle = new Throttle(node.settings().repairBytesPerSecond());
         this.files = Count.REPAIRED_FILES.in(meters);
         this.bytes = Count.REPAIRED_BYTES.in(meters);
     }
 
     /**
-     * @return false if the file is lost: none of the {@code voters} has anything of it, though a majority once had
+     * @return false if the file or a block of it is lost: none of the {@code voters} has it, though a majority once had. The
+     *     rest of the file is then here
      * @throws IOException if it is still missing or damaged, but may yet be had
      */
     boolean fetch(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
         try {
-            rebuild(file);
-            return true;
+            return shelf.confirm(file) || rebuild(file, voters);
         } catch (IOException failure) {
             if (puller.isAbsentFrom(voters, file)) {
                 return false;
@@ -54,27 +60,41 @@ final class Fetcher {
         }
     }
 
-    private void rebuild(StoredFile file) throws IOException, InterruptedException {
-        if (shelf.confirm(file)) {
-            return;
-        }
+    private boolean rebuild(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
         shelf.space().demand(file.getSize());
-        ByteBuffer chunk = ByteBuffer.allocate(FileService.CHUNK_BYTES);
+        ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
         BlockSums sums = new BlockSums(file.getTicket());
+        boolean isWhole = true;
+        long blockByBlockUntil = 0;
         try (Draft draft = shelf.draft()) {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
-                int length = (int) Math.min(chunk.capacity(), file.getSize() - at);
-                if (!salvage(file, at, chunk.clear().limit(length))) {
-                    pull(file, at, chunk);
+                int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
+                int length = (int) Math.min(most, file.getSize() - at);
+                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part)) {
+                    sums.add(part.flip());
+                } else if (length > BLOCK_BYTES) {
+                    blockByBlockUntil = at + length;
+                    continue;
+                } else if (puller.isLostOn(voters, file, at, length) && !puller.isAbsentFrom(voters, file)) {
+                    isWhole = false;
+                    sums.addLostBlock(part.put(new byte[length]).flip());
+                } else {
+                    throw new IOException("no other holder gave a sound copy of the bytes at " + at);
                 }
-                sums.add(chunk.flip());
-                draft.append(chunk);
+                draft.append(part);
                 draft.syncIfDue(at, length);
+                shards.noteHeadway(0);
             }
             draft.append(sums.trailer());
-            shelf.seal(file, draft);
+            shards.noteHeadway(file.getSize());
+            if (isWhole) {
+                shelf.seal(file, draft);
+                files.increment();
+            } else {
+                shelf.keepRemains(file, draft);
+            }
         }
-        files.increment();
+        return isWhole;
     }
 
     private boolean salvage(StoredFile file, long offset, ByteBuffer into) {
@@ -89,11 +109,12 @@ final class Fetcher {
         }
     }
 
-    private void pull(StoredFile file, long offset, ByteBuffer into) throws IOException, InterruptedException {
+    private boolean pull(StoredFile file, long offset, ByteBuffer into) throws InterruptedException {
         int length = into.remaining();
         throttle.take(length);
-        into.put(puller.pullInBackground(file, offset, length, Deadline.after(CHUNK_PATIENCE))
-                .orElseThrow(() -> new IOException("no other holder gave a sound copy of the bytes at " + offset)));
-        bytes.increment(length);
+        Optional<ByteBuffer> pulled = puller.pullInBackground(file, offset, length, Deadline.after(CHUNK_PATIENCE));
+        pulled.ifPresent(into::put);
+        bytes.increment(pulled.isPresent() ? length : 0);
+        return pulled.isPresent();
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.store.upkeep;
 
+import java.util.Objects;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p><b>Why a promotion is safe.</b> For each roster that names this node as a listener, the walk starts over and reads
  * every byte, since the disk may be an old copy. The node is fit once it has every file that was committed up to a state
  * with that roster. Every later commit under the roster reached a majority of the next voters by itself.
- * A file that no voter has, as after a revival, is done without: waiting for it would only keep the rest short of copies.
+ * A file or a block that no voter has, as after a revival, is done without: waiting for it would only keep the rest short of copies.
  */
 final class Restock implements Chore.Round {
     private static final Logger log = LoggerFactory.getLogger(Restock.class);
@@ -36,6 +37,9 @@ final class Restock implements Chore.Round {
     /** A file that its uploader is still pushing is left to it, unless it has been silent for this long. */
     private static final Duration PUSH_SILENCE = Duration.ofSeconds(3);
 
+    /** The last copy of an upload is often a little late. A file that is wanted for longer is lacking. */
+    private static final Duration USUAL_LATENESS = Duration.ofSeconds(3);
+
     /** Stands for a serial when a reader reports a file. It is below every real one, so it holds up a promotion. */
     private static final long REPORTED = 0;
 
@@ -44,7 +48,7 @@ final class Restock implements Chore.Round {
     private final ShardId shard;
 
     /** Files and their serials, the least recently tried first. Readers add to it, so it is guarded by this. */
-    private final SequencedMap<StoredFile, Long> wanted = new LinkedHashMap<>();
+    private final SequencedMap<StoredFile, Want> wanted = new LinkedHashMap<>();
 
     private long cursor;
     private Probation probation = Probation.NONE;
@@ -52,6 +56,12 @@ final class Restock implements Chore.Round {
 
     private record Probation(long rosterIndex, long lastSerial) {
         static final Probation NONE = new Probation(Long.MIN_VALUE, 0);
+    }
+
+    private record Want(long serial, Deadline due) {
+        Want(long serial) {
+            this(serial, Deadline.after(USUAL_LATENESS));
+        }
     }
 
     private record Sight(Roster roster, HashRange range, long lastSerial, List<Arrival> next) {}
@@ -68,11 +78,15 @@ final class Restock implements Chore.Round {
 
     /** Returns whether this is news. When the list is full it is dropped, and the scrubber will find it again. */
     synchronized boolean report(StoredFile file) {
-        return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, REPORTED) == null;
+        return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, new Want(REPORTED)) == null;
     }
 
     synchronized int wantedFiles() {
         return wanted.size();
+    }
+
+    synchronized boolean lacksFiles() {
+        return wanted.size() >= BATCH || wanted.values().stream().anyMatch(want -> want.due().hasPassed());
     }
 
     @Override
@@ -119,6 +133,9 @@ final class Restock implements Chore.Round {
     private void walk(Sight sight, boolean newcomer) {
         for (Arrival arrival : sight.next()) {
             StoredFile file = arrival.file();
+            if (newcomer && node.shelf().has(file)) {
+                node.shards().noteHeadway(file.getSize());
+            }
             if (!(newcomer ? node.shelf().confirm(file) : node.shelf().has(file))) {
                 want(arrival);
             }
@@ -156,7 +173,7 @@ final class Restock implements Chore.Round {
                 .orElseThrow(() -> new IOException("the replica is not running"));
         if (named && !fetcher.fetch(file, roster.voters()) && isStillNamed(file)) {
             log.error(
-                    "{} has lost a file of {} bytes. Its object cannot be read until it is written again",
+                    "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
                     shard,
                     file.getSize());
         }
@@ -173,7 +190,7 @@ final class Restock implements Chore.Round {
     }
 
     private synchronized void want(Arrival arrival) {
-        wanted.put(arrival.file(), arrival.serial());
+        wanted.put(arrival.file(), new Want(arrival.serial()));
     }
 
     private synchronized void forget(StoredFile file) {
@@ -183,11 +200,11 @@ final class Restock implements Chore.Round {
     /** Moves them to the back, so that files that nobody has cannot starve the rest. */
     private synchronized List<StoredFile> nextWanted() {
         List<StoredFile> next = wanted.keySet().stream().limit(BATCH).toList();
-        next.forEach(file -> wanted.putLast(file, wanted.getOrDefault(file, REPORTED)));
+        next.forEach(file -> wanted.putLast(file, Objects.requireNonNull(wanted.get(file))));
         return next;
     }
 
     private synchronized boolean wantsAnyUpTo(long serial) {
-        return wanted.values().stream().anyMatch(each -> each <= serial);
+        return wanted.values().stream().anyMatch(each -> each.serial() <= serial);
     }
 }

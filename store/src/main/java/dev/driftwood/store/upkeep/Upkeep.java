@@ -73,7 +73,7 @@ public final class Upkeep implements Losses, AutoCloseable {
 
     public Upkeep(Node node, Puller puller, MeterRegistry meters) {
         this.node = node;
-        this.fetcher = new Fetcher(node.shelf(), puller, node.settings().repairBytesPerSecond(), meters);
+        this.fetcher = new Fetcher(node, puller, meters);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -99,6 +99,10 @@ public final class Upkeep implements Losses, AutoCloseable {
         }
         Crew crew = crews.get(shard);
         return crew != null && crew.restock().isFitUnder(replica.context().roster());
+    }
+
+    public boolean lacksFiles() {
+        return crews.values().stream().anyMatch(crew -> crew.restock().lacksFiles());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.driftwood.store.write;
 
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
+import dev.driftwood.store.shard.Commands;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -82,6 +85,25 @@ final class Commit implements AutoCloseable {
     /** @param admitted is empty if the writer found no bucket */
     WriteResult write(Write.Builder write, Optional<Pass> admitted) {
         show(admitted, write);
+        if (write.hasDelete() && !write.hasNumbered()) {
+            return delete(write);
+        }
+        return sendUntilEnded(write);
+    }
+
+    /** Every delete leaves rows behind, so the disk's reserve is only for those that remove something. */
+    private WriteResult delete(Write.Builder write) {
+        try {
+            return sendUntilEnded(write.setNeedsRoom(true));
+        } catch (StoreException.DiskFull _) {
+            // No send is in doubt, so a look at the key can be the moment at which the delete takes effect.
+            Located now = uploads.shards()
+                    .locate(key, Locate.newBuilder().setName(write.getName()).build(), patience.deadline());
+            return Commands.resultOfIdleDelete(write, now).orElseGet(() -> sendUntilEnded(write.setNeedsRoom(false)));
+        }
+    }
+
+    private WriteResult sendUntilEnded(Write.Builder write) {
         ByteString bytes = inlineBytes(write);
         if (upload == null && write.hasPut()) {
             deduplicator.abbreviate(shard, write.getPutBuilder());
@@ -180,7 +202,11 @@ final class Commit implements AutoCloseable {
                 tickets.observe(shard, applied.getClock());
                 return applied;
             } catch (NotApplied.NoRoom full) {
-                if (!handover.pause(RETRY_PAUSE)) {
+                if (command.getWrite().getNeedsRoom() && inDoubt) {
+                    // Only the log can tell what became of the earlier send.
+                    return send(command.toBuilder().setWrite(command.getWrite().toBuilder().clearNeedsRoom()).build());
+                }
+                if (command.getWrite().getNeedsRoom() || !handover.pause(RETRY_PAUSE)) {
                     throw new StoreException.DiskFull(String.valueOf(full.getMessage()));
                 }
             } catch (NotApplied | OutcomeUnknown failure) {

@@ -4,6 +4,10 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.cluster.Deadline;
+import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.ArrayList;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
@@ -53,6 +57,33 @@ class ShelfTest {
                 assertThat(into.flip().position(3)).isEqualTo(ByteBuffer.wrap(content, from, to - from));
             }
         }
+    }
+
+    @Test
+    void aReadAtAStalledDiskEndsAtItsDeadlineAndLeavesTheBufferAlone() throws Exception {
+        StoredFile file = store(content(BLOCK_BYTES));
+        Path path = shelf.pathOf(file.getTicket());
+        var stalled = new ArrayList<Runnable>();
+        var disk = new DiskScheduler(stalled::add, System::nanoTime);
+        var _ = disk.submit(0, 0, 1, () -> {});
+        ByteBuffer into = ByteBuffer.allocate(BLOCK_BYTES);
+        // Only bytes that are not in the page cache need the disk, and those beyond the file's end never are.
+        byte[] whole = Files.readAllBytes(path);
+        Files.write(path, new byte[0]);
+
+        var read = new FutureTask<>(() -> {
+            Deadline deadline = Deadline.after(Duration.ofMillis(100));
+            try (var checked = new CheckedFile(path, file, new Prefetcher(disk), System::nanoTime)) {
+                checked.read(0, into, 0, () -> deadline);
+            }
+            return null;
+        });
+        Thread.startVirtualThread(read);
+
+        assertThatThrownBy(() -> read.get(1, TimeUnit.MINUTES)).hasCauseInstanceOf(DiskTooSlowException.class);
+        Files.write(path, whole);
+        List.copyOf(stalled).forEach(Runnable::run);
+        assertThat(into.array()).containsOnly(0);
     }
 
     /** A member that retires is closed without waiting for its uploads, and its successor opens the same folder. */

@@ -69,16 +69,26 @@ final class Followers {
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
     boolean isSparedEntries(NodeId node) {
-        return diskOf(node) == DiskLevel.FULL && hasRoom();
+        return isFull(node) && hasRoom();
     }
 
-    /** Whether a majority of the voters, this one among them, has room for more commands. */
+    /** Whether this voter has room for more commands, and the group can do without those that have none. */
     boolean hasRoom() {
         var roster = state.context().roster();
-        long roomy = roster.voters().stream()
-                .filter(voter -> diskOf(voter) != DiskLevel.FULL)
-                .count();
-        return !host.reserve().isFull() && roomy >= roster.majority();
+        return !host.reserve().isFull()
+                && (roster.voters().stream().noneMatch(this::isFull)
+                        || roster.voters().stream()
+                                        .filter(voter -> !isFull(voter) && !isSilent(voter))
+                                        .count()
+                                >= roster.majority());
+    }
+
+    private boolean isFull(NodeId node) {
+        return diskOf(node) == DiskLevel.FULL;
+    }
+
+    private boolean isSilent(NodeId node) {
+        return !node.equals(host.self()) && host.liveness().isSuspect(node);
     }
 
     /**

@@ -83,7 +83,9 @@ public record PeerService(
         }
         var leadersEnd = new LogPosition(page.getLastTerm(), page.getLastIndex());
         try {
-            return receipt.setHolds(replica.snapshots().add(page) && replicas.install(replica, entry, leadersEnd))
+            boolean isWhole = replica.snapshots().add(page);
+            replicas.headway().note(0);
+            return receipt.setHolds(isWhole && replicas.install(replica, entry, leadersEnd))
                     .build();
         } catch (OutOfRoom _) {
             throw new Refused("the disk is full");

@@ -61,6 +61,8 @@ public final class Replicas implements AutoCloseable {
     /** What each replica had promised that was closed to be opened again, until the disk has room for that. */
     private final Map<GroupId, Progress> reopening = new HashMap<>();
 
+    private final Headway headway = new Headway();
+    private volatile Deadline waitsForRoomUntil = Deadline.after(Duration.ZERO);
     private Deadline nextOpening = Deadline.after(Duration.ZERO);
     private boolean closed;
 
@@ -177,6 +179,15 @@ public final class Replicas implements AutoCloseable {
     synchronized void noteOutOfRoom(Exception refusal) {
         log.warn("The disk takes no writes, so a replica waits: {}", refusal.toString());
         nextOpening = Deadline.after(PAUSE_WITHOUT_ROOM);
+        waitsForRoomUntil = Deadline.after(PAUSE_WITHOUT_ROOM.multipliedBy(3));
+    }
+
+    public boolean isWaitingForRoom() {
+        return !waitsForRoomUntil.hasPassed();
+    }
+
+    public Headway headway() {
+        return headway;
     }
 
     /** Empties a replica whose state is damaged, if it still follows the leader of that term. */

@@ -1,5 +1,8 @@
 package dev.driftwood.cluster.consensus.routing;
 
+import java.util.concurrent.CompletableFuture;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.Alarms;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Answerer;
@@ -48,6 +51,9 @@ public final class Router {
 
     /** With less time than this, a command would only be left in doubt. */
     private static final Duration SHORTEST_USEFUL_TRY = Duration.ofMillis(5);
+
+    /** A replica here that heeds its deadline can say that a command was not applied, which is better than a doubt. */
+    private static final Duration GRACE_FOR_OWN_REPLICA = Duration.ofMillis(250);
 
     private final ReplicaHost host;
     private final Replicas replicas;
@@ -104,9 +110,7 @@ public final class Router {
             Optional<NodeId> recipient = leader.or(search(group)::relay);
             if (recipient.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
                 try {
-                    Reply reply = host.transport()
-                            .call(
-                                    recipient.get(),
+                    Reply reply = call(recipient.get(),
                                     leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
                                     request,
                                     deadline.atMost(PATIENCE_WITH_A_LEADER));
@@ -140,7 +144,7 @@ public final class Router {
         do {
             for (NodeId node : readers(group, by)) {
                 try {
-                    Reply reply = host.transport().call(node, RequestService.QUERY, request, deadline.atMost(patience));
+                    Reply reply = call(node, RequestService.QUERY, request, deadline.atMost(patience));
                     if (reply.hasNotApplied()) {
                         throw new NotApplied(reply.getNotApplied());
                     }
@@ -159,6 +163,34 @@ public final class Router {
             pause = longer(pause);
         } while (deadline.pause(pause));
         throw new NotApplied("Cannot read from " + group + ": " + obstacle);
+    }
+
+    /**
+     * The replica here gets a thread of its own, as it would for any other node. A stalled disk can hold it up in many
+     * places that know no deadline, in Ratis and in RocksDB, and must not hold up the caller.
+     */
+    private Reply call(NodeId node, Rpc<Request, Reply> rpc, Request request, Deadline deadline) throws CallFailed {
+        if (!node.equals(host.self())) {
+            return host.transport().call(node, rpc, request, deadline);
+        }
+        var reply = new CompletableFuture<Reply>();
+        Thread.startVirtualThread(() -> {
+            try {
+                reply.complete(host.transport().call(node, rpc, request, deadline));
+            } catch (CallFailed failure) {
+                reply.completeExceptionally(failure);
+            }
+        });
+        try {
+            var _ = Alarms.await(reply, Deadline.after(deadline.remaining().plus(GRACE_FOR_OWN_REPLICA)));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return switch (reply.state()) {
+            case SUCCESS -> reply.resultNow();
+            case FAILED -> throw (CallFailed) reply.exceptionNow();
+            case RUNNING, CANCELLED -> throw new CallFailed.NoReply("this node's own replica did not answer in time");
+        };
     }
 
     /** The replica here, the leader, which need not catch up first, the others, the swamped, and at worst suspects. */

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import java.util.concurrent.Callable;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.ratis.Raft;
@@ -32,6 +33,13 @@ public final class Gates {
     public static LogPosition shutAtEnd(Replica replica) {
         shut(replica);
         return ((LocalReplica) replica).raft().end();
+    }
+
+    /** Whoever reads its state waits until this returns, as behind a write that a stalled disk holds up. */
+    public static <T> T whileStalled(Replica replica, Callable<T> action) throws Exception {
+        synchronized (((LocalReplica) replica).state()) {
+            return action.call();
+        }
     }
 
     /** Puts all of its state in a table's file. */

@@ -1,0 +1,31 @@
+package dev.driftwood.store.file;
+
+import dev.driftwood.cluster.Alarms;
+import dev.driftwood.cluster.Deadline;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A reader has stopped waiting for the disk. That says nothing against the file. */
+public final class DiskTooSlowException extends IOException {
+
+    private DiskTooSlowException() {
+        super("the disk did not deliver in time");
+    }
+
+    /** Waits for a read to end, however it ends, and asks for more patience each time that runs out. */
+    static void unlessDone(CompletableFuture<?> read, Supplier<Deadline> patience) throws DiskTooSlowException {
+        try {
+            while (!read.isDone()) {
+                Deadline until = patience.get();
+                if (until.hasPassed()) {
+                    throw new DiskTooSlowException();
+                }
+                var _ = Alarms.await(read, until);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new DiskTooSlowException();
+        }
+    }
+}
