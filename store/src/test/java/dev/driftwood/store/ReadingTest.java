@@ -3,10 +3,10 @@ package dev.driftwood.store;
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.deadline;
 import static dev.driftwood.store.StoreRig.random;
+import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
@@ -115,5 +115,4 @@ class ReadingTest extends StoreScenario {
             assertThat(node.read(NAME)).isEqualTo(CONTENT);
         }
     }
-
 }

@@ -2,20 +2,20 @@ package dev.driftwood.store;
 
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.random;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.driftwood.store.object.StoreException;
+
 import dev.driftwood.cluster.Deadline;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -188,5 +188,4 @@ class RepairTest extends StoreScenario {
         rig.setRoster(ids(a, b, c), outsider.id());
         eventually().until(outsider.groups()::mayBePromoted);
     }
-
 }

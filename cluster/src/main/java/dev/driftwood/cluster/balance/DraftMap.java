@@ -68,7 +68,8 @@ final class DraftMap {
         List<Host> others = hostsAmong(companions);
         return hosts.values().stream()
                 .filter(host -> host.mayReceive() && !others.contains(host))
-                .min(Comparator.<Host, Boolean>comparing(host -> host.stalled).thenComparingInt(host -> rackMates(host, others))
+                .min(Comparator.<Host, Boolean>comparing(host -> host.stalled)
+                        .thenComparingInt(host -> rackMates(host, others))
                         .thenComparingInt(Host::replicas)
                         .thenComparingInt(host -> host.incoming)
                         .thenComparingLong(host -> host.lot(group)));

@@ -115,7 +115,7 @@ public final class Planner {
         if (mates > 0) {
             draft.bestCompanion(group.id(), staying)
                     .filter(Host::receivesWell)
-.filter(host -> DraftMap.rackMates(host, others) < mates && host.moves < MAX_MOVES_PER_NODE)
+                    .filter(host -> DraftMap.rackMates(host, others) < mates && host.moves < MAX_MOVES_PER_NODE)
                     .ifPresent(host -> draft.want(group, with(staying, host.id)));
         }
     }

@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus;
 
-import java.util.function.BooleanSupplier;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.map.ShardId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

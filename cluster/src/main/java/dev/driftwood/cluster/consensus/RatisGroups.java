@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus;
 
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
@@ -42,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

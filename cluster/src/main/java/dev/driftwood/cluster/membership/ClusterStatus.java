@@ -1,8 +1,8 @@
 package dev.driftwood.cluster.membership;
 
-import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.balance.Growth;
 import dev.driftwood.cluster.balance.Planner;
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -44,7 +44,12 @@ public record ClusterStatus(
             List<String> waitingFor) {}
 
     static ClusterStatus of(
-            ClusterMap map, Set<NodeId> suspects, Predicate<NodeId> isStarved, Map<NodeId, List<String>> waiting, Set<NodeId> behind, Shunned shunned) {
+            ClusterMap map,
+            Set<NodeId> suspects,
+            Predicate<NodeId> isStarved,
+            Map<NodeId, List<String>> waiting,
+            Set<NodeId> behind,
+            Shunned shunned) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
                 || behind.contains(node)
                 || waiting.containsKey(node)

@@ -1,9 +1,8 @@
 package dev.driftwood.cluster.membership;
 
-import java.util.function.Supplier;
-import dev.driftwood.cluster.consensus.Holding;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Holding;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.MapCache;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +51,12 @@ final class Gossip implements AutoCloseable {
     private final AtomicReference<Optional<Address>> knowsBetter = new AtomicReference<>(Optional.empty());
     private long toldEpoch;
 
-    Gossip(Transport transport, MapCache maps, List<Address> seeds, BooleanSupplier isWaitingForWitnesses, Supplier<Holding> holding) {
+    Gossip(
+            Transport transport,
+            MapCache maps,
+            List<Address> seeds,
+            BooleanSupplier isWaitingForWitnesses,
+            Supplier<Holding> holding) {
         this.holding = holding;
         this.isWaitingForWitnesses = isWaitingForWitnesses;
         this.transport = transport;
@@ -126,7 +131,9 @@ final class Gossip implements AutoCloseable {
         Holding own = holding.get();
         var reply = SyncReply.newBuilder()
                 .setNode(transport.self().toString())
-.setShortOfRoom(own.isShortOfRoom()).setBehind(own.isBehind()).setReceiving(own.isReceiving())
+                .setShortOfRoom(own.isShortOfRoom())
+                .setBehind(own.isBehind())
+                .setReceiving(own.isReceiving())
                 .setStarved(transport.lag().isStarved())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());
         if (theirs.getEpoch() > map.epoch()) {

@@ -1,10 +1,8 @@
 package dev.driftwood.cluster.membership;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.driftwood.cluster.balance.Shunned;
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -28,6 +26,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

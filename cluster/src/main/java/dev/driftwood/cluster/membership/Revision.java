@@ -35,7 +35,8 @@ final class Revision {
         }
         // A node that stays starved loses its replicas but not its membership, and gets its share again once it is
         // well.
-        List<Group> moves = Planner.plan(map.assumingLost(attendance.unfitTooLong()), attendance.unfit(), attendance.shunned());
+        List<Group> moves =
+                Planner.plan(map.assumingLost(attendance.unfitTooLong()), attendance.unfit(), attendance.shunned());
         return moves.isEmpty() ? Optional.empty() : Optional.of(map.next(List.of(), moves));
     }
 

@@ -1,9 +1,7 @@
 package dev.driftwood.cluster.membership;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Absences;
@@ -16,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One term's search for lost members, by the map's leader. Each round calls the next few members in turn, and all that
@@ -40,7 +40,7 @@ final class RollCall {
             Set<NodeId> returned,
             Set<NodeId> unfit,
             Set<NodeId> unfitTooLong,
- Shunned shunned) {
+            Shunned shunned) {
         static final Attendance FULL = new Attendance(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), Shunned.NONE);
     }
 
@@ -105,7 +105,13 @@ final class RollCall {
         stalls.record(map, absences.silent(), saying(replies, SyncReply::getReceiving), length);
         Set<NodeId> returned =
                 replies.keySet().stream().filter(Member::lost).map(Member::id).collect(Collectors.toUnmodifiableSet());
-        return new Attendance(absences.silent(), absences.overdue(), returned, unfitness.silent(), unfitness.overdue(), new Shunned(shortOfRoom, stalls.stalled()));
+        return new Attendance(
+                absences.silent(),
+                absences.overdue(),
+                returned,
+                unfitness.silent(),
+                unfitness.overdue(),
+                new Shunned(shortOfRoom, stalls.stalled()));
     }
 
     private static Set<NodeId> saying(Map<Member, SyncReply> replies, Predicate<SyncReply> yes) {

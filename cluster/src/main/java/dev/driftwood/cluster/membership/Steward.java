@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.membership;
 
-import java.util.List;
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
@@ -20,6 +19,7 @@ import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +60,11 @@ final class Steward implements AutoCloseable {
         transport.serve(
                 ABSENTEES,
                 (_, _) -> Absentees.newBuilder()
-.addAllNodes(names(attendance.silent())).addAllImpaired(names(impaired)).addAllBehind(names(behind))
-.addAllShortOfRoom(names(attendance.shunned().shortOfRoom())).addAllStalled(names(attendance.shunned().stalled()))
+                        .addAllNodes(names(attendance.silent()))
+                        .addAllImpaired(names(impaired))
+                        .addAllBehind(names(behind))
+                        .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
+                        .addAllStalled(names(attendance.shunned().stalled()))
                         .build());
         mapLog.groups().onApplied(replica -> {
             if (replica.group().equals(GroupId.MAP)) {

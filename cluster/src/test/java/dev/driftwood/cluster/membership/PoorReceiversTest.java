@@ -33,7 +33,8 @@ class PoorReceiversTest {
 
         assertThat(stuck.groups()).anyMatch(Group::isMoving);
         assertThat(map.groupsOn(lost)).isEmpty();
-        assertThat(map.groups()).allMatch(group -> group.isSettled() && group.voters().size() == 3);
+        assertThat(map.groups())
+                .allMatch(group -> group.isSettled() && group.voters().size() == 3);
         assertThat(statusOf(map, Set.of()).settled()).isTrue();
     }
 
@@ -44,7 +45,8 @@ class PoorReceiversTest {
         small.shunned = new Shunned(Set.of(), Set.of(heir.id()));
         small.join(heir);
 
-        assertThat(small.settle().map().groups()).allMatch(group -> group.voters().contains(heir.id()));
+        assertThat(small.settle().map().groups())
+                .allMatch(group -> group.voters().contains(heir.id()));
     }
 
     @Test

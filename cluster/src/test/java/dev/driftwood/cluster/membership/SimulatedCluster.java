@@ -2,10 +2,10 @@ package dev.driftwood.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.cluster.balance.Shunned;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.balance.Growth;
 import dev.driftwood.cluster.balance.Planner;
+import dev.driftwood.cluster.balance.Shunned;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
@@ -125,7 +125,8 @@ final class SimulatedCluster {
                     .filter(node -> !group.voters().contains(node))
                     .toList();
             assertThat(newcomers).as("voters added to %s at once", group.id()).hasSizeLessThan(2);
-            if (group.isSettled() || newcomers.stream().anyMatch(node -> silent.contains(node) || stuck.contains(node))) {
+            if (group.isSettled()
+                    || newcomers.stream().anyMatch(node -> silent.contains(node) || stuck.contains(node))) {
                 continue;
             }
             waiting = true;

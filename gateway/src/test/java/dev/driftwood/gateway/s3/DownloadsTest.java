@@ -1,12 +1,8 @@
 package dev.driftwood.gateway.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.driftwood.store.object.StoreException;
-import java.net.HttpURLConnection;
+
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.load.AdmissionController;
@@ -17,10 +13,12 @@ import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.read.ObjectReader;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -33,6 +31,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a download may wait, seen in the deadlines that it gives the store. */
 class DownloadsTest {
@@ -89,14 +89,14 @@ class DownloadsTest {
                 new Budget("requests", 4 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
         var downloads = new Downloads(new Storage(storeOf(content), admission));
         try (var server = new HttpServer(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                        Optional.empty(),
-                        HttpLimits.within(MIB),
-                        exchange -> exchange.send(downloads.serve(NAME, exchange.request())))
-) {
-            var link = (HttpURLConnection) URI.create("http://localhost:" + server.address().getPort() + "/" + NAME)
-                    .toURL()
-                    .openConnection();
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Optional.empty(),
+                HttpLimits.within(MIB),
+                exchange -> exchange.send(downloads.serve(NAME, exchange.request())))) {
+            var link = (HttpURLConnection)
+                    URI.create("http://localhost:" + server.address().getPort() + "/" + NAME)
+                            .toURL()
+                            .openConnection();
             statuses.add(link.getResponseCode());
             try (var body = link.getInputStream()) {
                 assertThat(body.readAllBytes()).isEqualTo(content);

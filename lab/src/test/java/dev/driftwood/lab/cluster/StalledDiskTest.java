@@ -185,7 +185,8 @@ class StalledDiskTest {
         node.stallReads();
         CompletableFuture<Response> read;
         try {
-            read = CompletableFuture.supplyAsync(() -> Retrying.untilOk(PATIENCE, () -> client.get("lab/large")), Thread::startVirtualThread);
+            read = CompletableFuture.supplyAsync(
+                    () -> Retrying.untilOk(PATIENCE, () -> client.get("lab/large")), Thread::startVirtualThread);
             for (int i = 0; i < WRITES; i++) {
                 client.withTimeout(Duration.ofSeconds(20))
                         .put("lab/small", "write " + i)

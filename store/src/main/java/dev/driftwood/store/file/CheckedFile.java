@@ -2,14 +2,13 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
-import java.time.Duration;
-import java.util.function.Supplier;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -17,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -189,7 +189,8 @@ public final class CheckedFile implements AutoCloseable {
      * consensus too. A step that misses the page cache is therefore begun again by a platform thread. It holds no scratch
      * buffer meanwhile, since thousands may be waiting.
      */
-    private int sparingTheCarrier(long offset, int length, long expectedEnd, Supplier<Deadline> patience, Step step) throws IOException {
+    private int sparingTheCarrier(long offset, int length, long expectedEnd, Supplier<Deadline> patience, Step step)
+            throws IOException {
         try {
             return step.run();
         } catch (NotCached _) {

@@ -2,7 +2,6 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.CheckedFile.STEP_BYTES;
 
-import java.util.function.Supplier;
 import dev.driftwood.cluster.Deadline;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,5 @@
 package dev.driftwood.store.peer;
 
-import java.nio.file.NoSuchFileException;
-import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -12,6 +10,7 @@ import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.Custody;
+import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DiskFullException;
 import dev.driftwood.store.file.FileFormat;
 import dev.driftwood.store.file.Losses;
@@ -30,6 +29,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -120,7 +120,8 @@ public final class Puller {
     public boolean isLostOn(Collection<NodeId> nodes, StoredFile file, long offset, int length) {
         PullRange range = range(file, offset, length).setIsBackground(true).build();
         return notGivenUp(nodes).stream()
-                .map(node -> ask(node, range, PATIENCE_WITH_A_COPY, Deadline.after(PATIENCE_WITH_A_COPY)).status())
+                .map(node -> ask(node, range, PATIENCE_WITH_A_COPY, Deadline.after(PATIENCE_WITH_A_COPY))
+                        .status())
                 .allMatch(status -> status == Status.DAMAGED || status == Status.ABSENT);
     }
 

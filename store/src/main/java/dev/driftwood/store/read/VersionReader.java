@@ -1,11 +1,11 @@
 package dev.driftwood.store.read;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
-import java.util.Optional;
-import dev.driftwood.store.file.DiskTooSlowException;
+
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.CheckedFile;
+import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.wire.Extent;
@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,9 @@ final class VersionReader implements ObjectReader {
     private void readFile(
             StoredFile file, long offset, ByteBuffer into, long expectedEnd, Deadline patience, Deadline deadline) {
         int length = into.remaining();
-        for (boolean mayYield = true; !readLocally(file, offset, into, expectedEnd, mayYield, deadline); mayYield = false) {
+        for (boolean mayYield = true;
+                !readLocally(file, offset, into, expectedEnd, mayYield, deadline);
+                mayYield = false) {
             // A holder that turns to others for one damaged chunk will probably have the next.
             if (!node.shards().isHere(key) || node.disks().isOutpacedHere(key)) {
                 long wholeChunksEnd =
@@ -123,7 +126,10 @@ final class VersionReader implements ObjectReader {
             ByteBuffer block = into.slice(into.position() + done, size);
             if (deadline.hasPassed()
                     || (!readLocally(file, at, block, 0, true, deadline)
-                            && node.puller().pull(file, at, size, Optional.empty(), deadline).map(block::put).isEmpty())) {
+                            && node.puller()
+                                    .pull(file, at, size, Optional.empty(), deadline)
+                                    .map(block::put)
+                                    .isEmpty())) {
                 return false;
             }
             done += size;
@@ -137,7 +143,8 @@ final class VersionReader implements ObjectReader {
     }
 
     /** Returns whether the read succeeded. If it may yield, it leaves the read to a holder with a far quicker disk. */
-    private boolean readLocally(StoredFile file, long offset, ByteBuffer into, long expectedEnd, boolean mayYield, Deadline deadline) {
+    private boolean readLocally(
+            StoredFile file, long offset, ByteBuffer into, long expectedEnd, boolean mayYield, Deadline deadline) {
         int length = into.remaining();
         try {
             if (opened == null || !opened.file().equals(file)) {
@@ -151,7 +158,12 @@ final class VersionReader implements ObjectReader {
             if (mayYield && node.disks().isOutpacedHere(key) && !bytes.isInPageCache(offset, length)) {
                 return false;
             }
-            bytes.read(offset, into, Math.min(expectedEnd, offset + MAX_AHEAD_BYTES), () -> deadline.atMost(mayYield && node.disks().isOutpacedHere(key) ? Duration.ZERO : LOOK_AT_THE_DISK));
+            bytes.read(
+                    offset,
+                    into,
+                    Math.min(expectedEnd, offset + MAX_AHEAD_BYTES),
+                    () -> deadline.atMost(
+                            mayYield && node.disks().isOutpacedHere(key) ? Duration.ZERO : LOOK_AT_THE_DISK));
             node.readHere().increment(length);
             return true;
         } catch (DiskTooSlowException _) {

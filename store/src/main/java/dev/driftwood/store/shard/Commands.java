@@ -1,24 +1,24 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.store.wire.Version;
-import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.object.WriteResult;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteId;
+import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Settle;
+import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** Writes as {@link ObjectMachine} takes them. They come without an id, and with any content still inline. */
 public final class Commands {

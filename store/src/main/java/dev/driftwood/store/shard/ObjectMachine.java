@@ -127,7 +127,8 @@ public final class ObjectMachine implements Machine {
 
     private static boolean addsClientsData(Command command) {
         Write write = command.getWrite();
-        return write.getNeedsRoom() || ((write.hasPut() || write.hasAppend()) && !write.hasNumbered())
+        return write.getNeedsRoom()
+                || ((write.hasPut() || write.hasAppend()) && !write.hasNumbered())
                 || command.getSeveral().getCommandsList().stream().anyMatch(ObjectMachine::addsClientsData);
     }
 

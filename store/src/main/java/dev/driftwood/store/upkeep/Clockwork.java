@@ -81,7 +81,9 @@ final class Clockwork implements Chore.Round {
     private void reportRoom(ShardState state) throws NotApplied, OutcomeUnknown {
         // A newcomer without room is sent away instead.
         boolean cramped = node.shelf().space().isCramped()
-                && shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self())).orElse(false);
+                && shards.readHere(
+                                shard, (_, context) -> context.roster().voters().contains(node.self()))
+                        .orElse(false);
         if (cramped != state.containsCramped(node.self().name())) {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);

@@ -1,8 +1,7 @@
 package dev.driftwood.store.upkeep;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
-import java.util.Optional;
-import dev.driftwood.store.peer.Shards;
+
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.store.file.BlockSums;
@@ -12,12 +11,14 @@ import dev.driftwood.store.file.Shelf;
 import dev.driftwood.store.meter.Count;
 import dev.driftwood.store.peer.FileService;
 import dev.driftwood.store.peer.Puller;
+import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.StoredFile;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 
 /**

@@ -1,6 +1,5 @@
 package dev.driftwood.store.upkeep;
 
-import java.util.Objects;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.slf4j.Logger;
@@ -86,7 +86,8 @@ final class Restock implements Chore.Round {
     }
 
     synchronized boolean lacksFiles() {
-        return wanted.size() >= BATCH || wanted.values().stream().anyMatch(want -> want.due().hasPassed());
+        return wanted.size() >= BATCH
+                || wanted.values().stream().anyMatch(want -> want.due().hasPassed());
     }
 
     @Override

@@ -1,8 +1,5 @@
 package dev.driftwood.store.write;
 
-import dev.driftwood.store.wire.Locate;
-import dev.driftwood.store.wire.Located;
-import dev.driftwood.store.shard.Commands;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -13,10 +10,13 @@ import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.Results;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Refusal;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
@@ -204,7 +204,9 @@ final class Commit implements AutoCloseable {
             } catch (NotApplied.NoRoom full) {
                 if (command.getWrite().getNeedsRoom() && inDoubt) {
                     // Only the log can tell what became of the earlier send.
-                    return send(command.toBuilder().setWrite(command.getWrite().toBuilder().clearNeedsRoom()).build());
+                    return send(command.toBuilder()
+                            .setWrite(command.getWrite().toBuilder().clearNeedsRoom())
+                            .build());
                 }
                 if (command.getWrite().getNeedsRoom() || !handover.pause(RETRY_PAUSE)) {
                     throw new StoreException.DiskFull(String.valueOf(full.getMessage()));

@@ -1,9 +1,7 @@
 package dev.driftwood.cluster.consensus.routing;
 
-import java.util.concurrent.CompletableFuture;
-import dev.driftwood.cluster.transport.Rpc;
-import dev.driftwood.cluster.Alarms;
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Answerer;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -23,6 +21,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -110,10 +110,11 @@ public final class Router {
             Optional<NodeId> recipient = leader.or(search(group)::relay);
             if (recipient.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
                 try {
-                    Reply reply = call(recipient.get(),
-                                    leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
-                                    request,
-                                    deadline.atMost(PATIENCE_WITH_A_LEADER));
+                    Reply reply = call(
+                            recipient.get(),
+                            leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
+                            request,
+                            deadline.atMost(PATIENCE_WITH_A_LEADER));
                     if (!reply.getFrozen()) {
                         return reply;
                     }

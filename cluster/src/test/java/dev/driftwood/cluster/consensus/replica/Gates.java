@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import java.util.concurrent.Callable;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.ratis.Raft;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.rocksdb.RocksDB;

@@ -26,8 +26,7 @@ final class ClientAccesses {
         return switch (call.request()) {
             case Request.Put put -> write(key, by, new Change.Replace(put.content()), put.condition(), call.reply());
             // A delete that takes no version says that the key was absent.
-            case Request.Delete _
-            when call.reply().equals(new Reply.Saved(0)) -> Stream.of(missing(key, by));
+            case Request.Delete _ when call.reply().equals(new Reply.Saved(0)) -> Stream.of(missing(key, by));
             case Request.Delete _ -> write(key, by, new Change.Remove(), Request.ALWAYS, call.reply());
             case Request.Get _, Request.Download _ -> read(key, by, call.reply());
             case Request.Listing _ -> listing(key, by, call.reply(), keys);
