@@ -35,9 +35,6 @@ public final class CheckedFile implements AutoCloseable {
     private static final int MAX_IDLE_SCRATCH_BUFFERS = 32;
     private static final BlockingQueue<ByteBuffer> SCRATCH = new ArrayBlockingQueue<>(MAX_IDLE_SCRATCH_BUFFERS);
 
-    /** For work that no request waits for, or whose caller is on another node and has its own deadline. */
-    private static final Supplier<Deadline> ENDLESS = () -> Deadline.after(Duration.ofHours(1));
-
     private final Path path;
     private final StoredFile file;
     private final FileChannel channel;
@@ -75,7 +72,7 @@ public final class CheckedFile implements AutoCloseable {
 
     /** Fills {@code into} with the content from {@code offset} on. After a failure its position has not moved. */
     public void read(long offset, ByteBuffer into) throws IOException {
-        read(offset, into, 0, ENDLESS);
+        read(offset, into, 0, CheckedFile::endless);
     }
 
     /**
@@ -107,7 +104,7 @@ public final class CheckedFile implements AutoCloseable {
         for (long at = first; at < end; at += STEP_BYTES) {
             long from = at;
             int step = (int) Math.min(STEP_BYTES, end - from);
-            sparingTheCarrier(from, step, 0, ENDLESS, () -> verifyStep(from, step));
+            sparingTheCarrier(from, step, 0, CheckedFile::endless, () -> verifyStep(from, step));
         }
     }
 
@@ -125,7 +122,7 @@ public final class CheckedFile implements AutoCloseable {
     public void verifyFooter() throws IOException {
         long length = FileFormat.lengthOnDisk(file.getSize());
         ByteBuffer footer = ByteBuffer.allocate(Long.BYTES);
-        sparingTheCarrier(length, Long.BYTES, 0, ENDLESS, () -> {
+        sparingTheCarrier(length, Long.BYTES, 0, CheckedFile::endless, () -> {
             fill(footer.clear(), length - Long.BYTES);
             return Long.BYTES;
         });
@@ -268,6 +265,11 @@ public final class CheckedFile implements AutoCloseable {
                 throw new DamagedFileException(path, "it is too short");
             }
         }
+    }
+
+    /** The patience of work that no request waits for, or whose caller is on another node and has its own deadline. */
+    private static Deadline endless() {
+        return Deadline.after(Duration.ofHours(1));
     }
 
     static void returnScratch(ByteBuffer scratch) {
