@@ -105,6 +105,22 @@ class NewcomersTest {
     }
 
     @Test
+    void aNewcomerWhoseSnapshotIsAheadOfTheLeadersLastFlushJoins() throws Exception {
+        for (int i = 0; i < 8; i++) {
+            a.append("large" + " ".repeat(400_000));
+        }
+        Gates.compact(a.replica().orElseThrow());
+        cluster.runUntil(() -> !TestCluster.hasFirstSegment(a));
+        a.append("second");
+        a.append("third");
+
+        cluster.want(a, b, newcomer);
+        cluster.settle();
+
+        cluster.runUntil(() -> newcomer.localItems().contains("third"));
+    }
+
+    @Test
     void aBusyGroupGivesUpOnANewcomerThatTakesNothing() throws Exception {
         var called = new AtomicBoolean();
         newcomer.tap(Raft.MESSAGE, (request, caller, real) -> {

@@ -22,7 +22,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
  *
  * <p>Why this is safe. A log that has an entry with the same term and index has the same entries up to there. So leaving
  * out those that it holds gives a request that the leader could have sent itself, and that Raft treats alike. What is
- * left either extends the log, or conflicts with it from its first entry. In the second case Ratis's monitor is held
+ * left conflicts with the log from its first entry, or not at all. In the first case Ratis's monitor is held
  * until the configurations are back, and no election can begin without that monitor.
  */
 record Appends(RaftServer.Division division, Configurations configurations, Voter voter) {
@@ -41,7 +41,7 @@ record Appends(RaftServer.Division division, Configurations configurations, Vote
             // for.
             voter.stopListening();
         }
-        return request.getEntries(0).getIndex() < division.getRaftLog().getNextIndex()
+        return division.getRaftLog().getTermIndex(request.getEntries(0).getIndex()) != null
                 ? replaceTail(request)
                 : unlessRatisCloses(submit(request));
     }
