@@ -35,15 +35,19 @@ final class Buffer {
     void resize(long newSize) {
         int wanted = Math.toIntExact(newSize);
         if (wanted > bytes.length) {
-            int capacity = Math.max(wanted, bytes.length + bytes.length / 2);
-            reservation.takeOnHeap(capacity - bytes.length);
-            bytes = Arrays.copyOf(bytes, capacity);
+            makeRoom(Math.max(wanted, bytes.length + bytes.length / 2));
         } else if (wanted < size) {
             // Shrinking for real, or a function could hold far more than the limits allow in truncated files.
             reservation.giveBackOnHeap(bytes.length - wanted);
             bytes = Arrays.copyOf(bytes, wanted);
         }
         size = wanted;
+    }
+
+    /** For a capacity that is no less than the one that it has. */
+    void makeRoom(int capacity) {
+        reservation.takeOnHeap(capacity - bytes.length);
+        bytes = Arrays.copyOf(bytes, capacity);
     }
 
     void free() {

@@ -12,6 +12,7 @@ import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.host.Interruption.Return;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** The host calls behind {@code dw_fork}. As with Unix's, one call returns in the parent and in each of its copies. */
 final class ForkCalls {
@@ -36,8 +37,13 @@ final class ForkCalls {
             environment.becomeTask(task.index());
             return task.index();
         }
+        List<Step.Finished> tasks = ((Answer.Joined) answer).tasks();
+        long resultBytes = tasks.stream()
+                .mapToLong(task -> task.outcome() instanceof Outcome.Returned ended ? ended.result().size() : 0)
+                .sum();
+        environment.joined.makeRoom((int) Math.min(resultBytes, Effect.Fork.MAX_BYTES_OF_ALL_RESULTS));
         long at = 0;
-        for (Step.Finished task : ((Answer.Joined) answer).tasks()) {
+        for (Step.Finished task : tasks) {
             lengths.put32(at, join(environment, task));
             at += Integer.BYTES;
         }

@@ -6,6 +6,7 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.memory.Lodger;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.CaptureProgress;
 import dev.driftwood.invocation.wire.Ending;
@@ -48,6 +49,7 @@ public final class Attempt {
     private @Nullable HeldWrite held;
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
+    private @Nullable Lodger lodger;
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -114,6 +116,17 @@ public final class Attempt {
     /** Call it before the attempt runs. A function notices by itself that it is cancelled, but only while it computes. */
     public void cancelledWhen(BooleanSupplier condition) {
         isCancelled = condition;
+    }
+
+    /** Call it before the attempt runs. */
+    public void lodgeWith(Lodger here) {
+        lodger = here;
+        cancelledWhen(here::isCancelled);
+    }
+
+    /** What pays for its memory. It is absent in a simulation. */
+    public Optional<Lodger> lodger() {
+        return Optional.ofNullable(lodger);
     }
 
     /** Whether an earlier attempt at its invocation was lost. */

@@ -133,12 +133,15 @@ public record EffectHandler(
         try (var scratch = store.scratch()) {
             Answer answer = perform(attempt, effect, rest, scratch);
             attempt.journey().resumed(effect, rest, pulls);
+            attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(scratch.bytes()));
             return turn(attempt, () -> readOn(attempt, rest.resume(answer)));
         } catch (StoreException.VersionGone gone) {
             if (history.isBoundByIntents()) {
                 throw Doomed.versionGone(gone);
             }
             throw gone;
+        } finally {
+            attempt.lodger().ifPresent(lodger -> lodger.holdsBuffer(0));
         }
     }
 

@@ -25,6 +25,10 @@ final class Scratch implements AutoCloseable {
         return buffer.nioBuffer(0, bytes);
     }
 
+    long bytes() {
+        return buffer == null ? 0 : buffer.capacity();
+    }
+
     @Override
     public void close() {
         if (buffer != null) {

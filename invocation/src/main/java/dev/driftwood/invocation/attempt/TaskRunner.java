@@ -29,7 +29,7 @@ public interface TaskRunner {
 
         Optional<TaskReport> await(Duration patience);
 
-        /** Whether there is memory to keep a result of this size until the fork is closed. */
+        /** Whether there is memory to keep a result of this size until the parent has taken it. */
         boolean tryKeep(long bytes);
 
         /** How long a task may be silent before it is taken to be lost. */

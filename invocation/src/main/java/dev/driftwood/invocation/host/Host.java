@@ -150,8 +150,8 @@ public final class Host implements Recovery.Runner {
     }
 
     /** Restores the task's copy before it returns, so the encoded form is only borrowed. */
-    void startTask(Attempt task, MemorySegment encoded) {
-        Visit visit = visit(task);
+    void startTask(Attempt task, MemorySegment encoded, Lodger parent) {
+        Visit visit = visit(task, parent.newTask(task::heapBytes));
         try {
             Step copy = modules.load(task.request().getCode()).function().restore(encoded, visit.lodger());
             welcome(visit, _ -> copy);
@@ -166,9 +166,12 @@ public final class Host implements Recovery.Runner {
     }
 
     private Visit visit(Attempt attempt) {
-        Lodger lodger = lodgings.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes);
+        return visit(attempt, lodgings.newLodger(attempt.journey().beganAtNanos(), attempt::heapBytes));
+    }
+
+    private Visit visit(Attempt attempt, Lodger lodger) {
         attempt.journey().reportQueuesTo(admission.observerOf(attempt.request()));
-        attempt.cancelledWhen(lodger::isCancelled);
+        attempt.lodgeWith(lodger);
         return new Visit(attempt, lodger);
     }
 

@@ -8,10 +8,11 @@ import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.continuation.Continuation;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.TaskRunner;
 import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.memory.Lodger;
+import dev.driftwood.invocation.memory.Stalls;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.TaskReceipt;
 import dev.driftwood.invocation.wire.TaskReport;
@@ -67,7 +68,8 @@ public final class Tasks implements TaskRunner {
     @Override
     public Optional<Copies> copy(Attempt parent, Continuation rest) {
         int size = rest.encodedBytes();
-        return memory.take(size, Deadline.after(Recovery.QUIET)).map(lease -> new EncodedCopies(rest, size, lease));
+        Lodger lodger = parent.lodger().orElseThrow();
+        return lodger.tryReserve(size) ? Optional.of(new EncodedCopies(rest, size, lodger)) : Optional.empty();
     }
 
     @Override
@@ -91,16 +93,18 @@ public final class Tasks implements TaskRunner {
         private final Host node = Objects.requireNonNull(host);
         private final BlockingQueue<TaskReport> inbox = new LinkedBlockingQueue<>();
         private final List<Long> runs = new ArrayList<>();
-        private final List<Budget.Lease> leases = new ArrayList<>();
+        private final Lodger lodger;
+        private final Stalls.Stall awaiting;
         private final ByteBuf buffer;
         private final MemorySegment encoded;
         private final long bytesOfACopy;
 
-        EncodedCopies(Continuation rest, int size, Budget.Lease lease) {
-            leases.add(lease);
+        EncodedCopies(Continuation rest, int size, Lodger lodger) {
+            this.lodger = lodger;
             bytesOfACopy = Math.max(size, rest.residentBytes());
             buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
             encoded = MemorySegment.ofBuffer(buffer.nioBuffer(0, size));
+            awaiting = lodger.awaitTasks();
             try {
                 rest.encodeTo(encoded);
             } catch (RuntimeException e) {
@@ -125,7 +129,7 @@ public final class Tasks implements TaskRunner {
 
         @Override
         public void start(Attempt task) {
-            node.startTask(task, encoded);
+            node.startTask(task, encoded, lodger);
         }
 
         @Override
@@ -145,9 +149,7 @@ public final class Tasks implements TaskRunner {
 
         @Override
         public boolean tryKeep(long bytes) {
-            Optional<Budget.Lease> lease = memory.take(Supervisor.HEAP_WEIGHT * bytes, Deadline.after(Recovery.QUIET));
-            lease.ifPresent(leases::add);
-            return lease.isPresent();
+            return lodger.tryReserveForAnswer(bytes);
         }
 
         @Override
@@ -163,8 +165,9 @@ public final class Tasks implements TaskRunner {
         @Override
         public void close() {
             runs.forEach(inboxesByRun::remove);
-            leases.forEach(Budget.Lease::close);
+            awaiting.close();
             buffer.release();
+            lodger.release(encoded.byteSize());
         }
     }
 }

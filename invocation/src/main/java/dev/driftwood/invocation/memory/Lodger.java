@@ -9,28 +9,55 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run's stay on this node: the memory that it has drawn from the budget, and the flag that ends it early. */
 public final class Lodger implements Supervisor, AutoCloseable {
-    /** Oldest first. */
-    static final Comparator<Lodger> BY_AGE = (a, b) -> Long.signum(a.beganAtNanos - b.beganAtNanos);
+    /** Oldest first. The tasks of a fork come right after their parent, in the order in which they were started. */
+    static final Comparator<Lodger> BY_AGE = Comparator.<Lodger, Lodger>comparing(
+                    Lodger::head, (a, b) -> Long.signum(a.beganAtNanos - b.beganAtNanos))
+            .thenComparingLong(lodger -> lodger.head().serial)
+            .thenComparingLong(lodger -> lodger.serial);
+
+    private static final AtomicLong SERIALS = new AtomicLong();
 
     private record Drawn(Budget.Lease lease, long bytes) {}
 
     private final Lodgings lodgings;
     private final long beganAtNanos;
+    private final long serial = SERIALS.getAndIncrement();
+    private final @Nullable Lodger parent;
     private final LongSupplier ownersBytes;
     private final Deque<Drawn> drawn = new ArrayDeque<>();
     private long drawnBytes;
     private long spareBytes;
+    private long answerBytes;
+    private volatile long bufferBytes;
     private volatile boolean cancelled;
     private volatile boolean evicted;
 
-    Lodger(Lodgings lodgings, long beganAtNanos, LongSupplier ownersBytes) {
+    Lodger(Lodgings lodgings, long beganAtNanos, @Nullable Lodger parent, LongSupplier ownersBytes) {
+        this.parent = parent;
         this.ownersBytes = ownersBytes;
         this.lodgings = lodgings;
         this.beganAtNanos = beganAtNanos;
+    }
+
+    /** For a task of this run's fork, which ends with this run. */
+    public Lodger newTask(LongSupplier ownersBytes) {
+        return new Lodger(lodgings, beganAtNanos, this, ownersBytes);
+    }
+
+    /** The run whose fork this belongs to, or else itself. */
+    Lodger head() {
+        return parent == null ? this : parent;
+    }
+
+    /** Until this is closed, its memory will not come free unless its tasks get theirs, on whichever node they are. */
+    public Stalls.Stall awaitTasks() {
+        return lodgings.awaitTasks(this);
     }
 
     /** The same step, but its continuation and all that follow may be spilled while they wait. */
@@ -58,6 +85,33 @@ public final class Lodger implements Supervisor, AutoCloseable {
     @Override
     public boolean tryReserve(long bytes) {
         return takeSpare(bytes) || keep(lodgings.take(this, bytes), bytes);
+    }
+
+    /** Pays for a part of the next answer, which is on the heap. The run takes that over when it is resumed. */
+    public boolean tryReserveForAnswer(long bytes) {
+        if (!tryReserve(HEAP_WEIGHT * bytes)) {
+            return false;
+        }
+        synchronized (this) {
+            answerBytes += HEAP_WEIGHT * bytes;
+        }
+        return true;
+    }
+
+    /** What was reserved for the answer becomes spare, so the run need not wait for it again to keep a copy. */
+    synchronized void handAnswerOver() {
+        spareBytes += answerBytes;
+        answerBytes = 0;
+    }
+
+    /** Its owner has leased this much for a read, which like its own memory stays taken for as long as it waits. */
+    public void holdsBuffer(long bytes) {
+        bufferBytes = bytes;
+    }
+
+    /** All that stays taken while it waits. */
+    long tiedBytes() {
+        return bytes() + bufferBytes;
     }
 
     private synchronized boolean takeSpare(long bytes) {
@@ -95,7 +149,7 @@ public final class Lodger implements Supervisor, AutoCloseable {
 
     @Override
     public boolean isCancelled() {
-        return cancelled;
+        return cancelled || (parent != null && parent.cancelled);
     }
 
     /** Whether it had to end because others had the memory, though it would have fitted by itself. */

@@ -11,13 +11,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The memory of all the functions on one node. Thread-safe.
  *
  * <p>When a function needs more than is free, parked continuations are spilled to disk. If only running ones are left,
  * it waits for them to park or end. That cannot deadlock: when those that hold the memory are all waiting too, the
- * oldest evicts the youngest, whose home will start it again. Large heaps leave a share free, so that they never starve
+ * oldest evicts the youngest, whose home will start it again. A parent that waits for its tasks counts as waiting, and a
+ * fork is evicted whole. Large heaps leave a share free, so that they never starve
  * small functions.
  *
  * <p>A huge heap is never spilled. It would be in memory twice while it was written, and push all else out of the page
@@ -47,6 +49,8 @@ public final class Lodgings implements AutoCloseable {
     /** With the bytes that each is waiting for. */
     private final Map<Lodger, Long> waiting = new ConcurrentHashMap<>();
 
+    private final Set<Lodger> parents = ConcurrentHashMap.newKeySet();
+
     private final Thread reliever =
             Thread.ofPlatform().daemon().name("continuation-spiller").unstarted(this::relieve);
     private volatile boolean closed;
@@ -63,7 +67,7 @@ public final class Lodgings implements AutoCloseable {
      * @param ownersBytes what its attempt keeps on the heap, beside the continuation
      */
     public Lodger newLodger(long beganAtNanos, LongSupplier ownersBytes) {
-        return new Lodger(this, beganAtNanos, ownersBytes);
+        return new Lodger(this, beganAtNanos, null, ownersBytes);
     }
 
     public boolean hasRoom() {
@@ -115,18 +119,26 @@ public final class Lodgings implements AutoCloseable {
         }
     }
 
+    Stalls.Stall awaitTasks(Lodger parent) {
+        parents.add(parent);
+        return () -> parents.remove(parent);
+    }
+
     /** Only if the waiters hold so much that no function's ending could make room. */
     private void evictFor(Lodger lodger) {
         Map<Lodger, Long> wishes = Map.copyOf(waiting);
-        List<Lodger> holding =
-                wishes.keySet().stream().filter(other -> other.bytes() > 0).toList();
-        long othersBytes =
-                budget.usedBytes() - holding.stream().mapToLong(Lodger::bytes).sum();
+        List<Lodger> holding = Stream.concat(wishes.keySet().stream(), parents.stream())
+                .distinct()
+                .filter(other -> other.tiedBytes() > 0 && !other.isCancelled())
+                .toList();
+        long othersBytes = budget.usedBytes()
+                - holding.stream().mapToLong(Lodger::tiedBytes).sum();
         if (wishes.entrySet().stream()
                 .noneMatch(wish -> isFree(wish.getValue() - othersBytes, keptFrom(wish.getKey(), wish.getValue())))) {
             holding.stream()
                     .max(Lodger.BY_AGE)
                     .filter(youngest -> Lodger.BY_AGE.compare(lodger, youngest) < 0)
+                    .map(youngest -> youngest.head().equals(lodger.head()) ? youngest : youngest.head())
                     .ifPresent(Lodger::evict);
         }
     }

@@ -104,7 +104,9 @@ final class Parked implements Continuation {
 
     @Override
     public Step resume(Answer answer) {
-        Step step = switch (takeOut()) {
+        State was = takeOut();
+        lodger.handAnswerOver();
+        Step step = switch (was) {
             case InMemory(var rest) -> rest.resume(answer);
             case OnDisk(var spill, var _) -> {
                 Step restored = restore(spill);

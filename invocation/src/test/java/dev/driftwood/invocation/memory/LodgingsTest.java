@@ -12,6 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LodgingsTest {
     private static final int MIB = 1 << 20;
 
+    private final Budget budget = new Budget("functions", 100 * MIB);
+
     @TempDir
     Path folder;
 
@@ -37,6 +39,73 @@ class LodgingsTest {
     }
 
     @Test
+    void aYoungerParentThatWaitsForItsTasksGivesWayWithThem() throws IOException {
+        try (var lodgings = lodgings()) {
+            Lodger older = lodgings.newLodger(1, () -> 0);
+            Lodger younger = lodgings.newLodger(2, () -> 0);
+            Lodger youngersTask = younger.newTask(() -> 0);
+            assertThat(older.tryReserveForAnswer(10 * MIB) && younger.tryReserveForAnswer(10 * MIB))
+                    .isTrue();
+
+            try (var _ = older.awaitTasks();
+                    var _ = younger.awaitTasks()) {
+                var youngerGrew = CompletableFuture.supplyAsync(() -> {
+                    try (younger) {
+                        return youngersTask.tryReserve(20 * MIB);
+                    }
+                });
+
+                assertThat(older.newTask(() -> 0).tryReserve(20 * MIB)).isTrue();
+                assertThat(youngerGrew.join()).isFalse();
+            }
+            assertThat(younger.wasEvicted()).isTrue();
+            assertThat(older.isCancelled()).isFalse();
+        }
+    }
+
+    @Test
+    void whenTwoTasksWaitForEachOthersMemoryTheLaterGivesWayAndTheirParentStays() throws IOException {
+        try (var lodgings = lodgings()) {
+            Lodger parent = lodgings.newLodger(1, () -> 0);
+            Lodger first = parent.newTask(() -> 0);
+            Lodger second = parent.newTask(() -> 0);
+            assertThat(first.tryReserve(40 * MIB) && second.tryReserve(40 * MIB))
+                    .isTrue();
+
+            var secondGrew = growOrLeave(second, () -> {});
+
+            assertThat(first.tryReserve(20 * MIB)).isTrue();
+            assertThat(secondGrew.join()).isFalse();
+            assertThat(parent.isCancelled()).isFalse();
+        }
+    }
+
+    @Test
+    void aWaiterThatHoldsOnlyAReadBufferGivesWayToo() throws IOException {
+        try (var lodgings = lodgings()) {
+            Lodger older = lodgings.newLodger(1, () -> 0);
+            Lodger younger = lodgings.newLodger(2, () -> 0);
+            Budget.Lease buffer = budget.tryTake(70 * MIB).orElseThrow();
+            younger.holdsBuffer(70 * MIB);
+
+            var youngerGrew = growOrLeave(younger, buffer::close);
+
+            assertThat(older.tryReserve(20 * MIB)).isTrue();
+            assertThat(youngerGrew.join()).isFalse();
+        }
+    }
+
+    private static CompletableFuture<Boolean> growOrLeave(Lodger lodger, Runnable onLeaving) {
+        return CompletableFuture.supplyAsync(() -> {
+            try (lodger) {
+                return lodger.tryReserve(20 * MIB);
+            } finally {
+                onLeaving.run();
+            }
+        });
+    }
+
+    @Test
     void largeHeapsLeaveRoomForSmallFunctions() throws IOException {
         try (var lodgings = lodgings()) {
             Lodger large = lodgings.newLodger(1, () -> 0);
@@ -50,6 +119,6 @@ class LodgingsTest {
     }
 
     private Lodgings lodgings() throws IOException {
-        return new Lodgings(new Budget("functions", 100 * MIB), new SpillFolder(folder, MIB), () -> () -> {});
+        return new Lodgings(budget, new SpillFolder(folder, MIB), () -> () -> {});
     }
 }

@@ -6,6 +6,7 @@ import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.lab.cluster.LabNode;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,5 +49,24 @@ class BigHeapTest {
                 .filteredOn(hop -> hop.continuationBytes() > 100 << 20)
                 .isNotEmpty()
                 .allMatch(hop -> hop.node().equals("c0"));
+    }
+
+    /** The results of each fork take over a third of the budget. */
+    @Test
+    void forksWhoseResultsTogetherExceedTheBudgetAllFinish() {
+        var cluster = TestCluster.on(LAB.start(ClusterSpec.of(1, 0)
+                .withSetting("memory", "1g")
+                .withJvmOptions("-XX:MaxRAM=1g")
+                .withSetting("reuse", "off")));
+        cluster.deployGuest("pieces", "pieces");
+        LabNode node = cluster.nodes().node("s0");
+        IntStream.range(0, 3).forEach(i -> cluster.invoke(node, "alone-" + i, "pieces", Map.of("tasks", 8)));
+
+        var replies = Parallel.map(
+                IntStream.range(0, 8).boxed().toList(),
+                8,
+                i -> cluster.invoke(node, "fork-" + i, "pieces", Map.of("tasks", 8)));
+
+        assertThat(replies).allSatisfy(reply -> assertThat(reply.result()).as("%s", reply).isEqualTo("abcdefgh"));
     }
 }
