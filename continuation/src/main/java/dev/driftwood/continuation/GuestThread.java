@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class GuestThread extends Thread {
     /** Address space only: a page of it becomes resident when a function first recurses that far. */
-    private static final long STACK_BYTES = 48L << 20;
+    private static final long STACK_BYTES = 128L << 20;
 
     /** Half an ordinary thread's weight. With much less, clients that keep asking starve the work that they wait for. */
     private static final int NICENESS = 3;

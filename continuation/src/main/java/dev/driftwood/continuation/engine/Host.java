@@ -4,6 +4,9 @@ package dev.driftwood.continuation.engine;
 public interface Host {
     int WASM_PAGE_BYTES = 64 << 10;
 
+    /** So much of a stack is its thread's own, like that of any other thread. */
+    int FREE_STACK_BYTES = 256 << 10;
+
     /** Calls an import. The result is ignored if the import has none. */
     long call(int importIndex, long[] arguments);
 
@@ -15,4 +18,7 @@ public interface Host {
 
     /** The running functions are about to keep this much on the JVM's heap, in all. It throws if they may not. */
     void reserveFrames(long bytes);
+
+    /** The same for their thread's stack, once they need more of it than {@link #FREE_STACK_BYTES}. */
+    default void reserveThreadStack(long bytes) {}
 }

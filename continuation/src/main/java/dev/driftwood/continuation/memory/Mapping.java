@@ -72,8 +72,12 @@ final class Mapping implements AutoCloseable {
      * range must be on the kernel's page boundaries.
      */
     void release(Range range) {
-        if (!advise(range, MADV_DONTNEED)) {
-            throw new IllegalStateException("the kernel did not release " + range);
+        releaseAt(bytes.asSlice(range.start(), range.length()).address(), range.length());
+    }
+
+    static void releaseAt(long address, long length) {
+        if (!adviseAt(address, length, MADV_DONTNEED)) {
+            throw new IllegalStateException("the kernel did not release " + length + " bytes at " + address);
         }
     }
 
@@ -93,9 +97,12 @@ final class Mapping implements AutoCloseable {
     }
 
     private boolean advise(Range range, int advice) {
-        long address = bytes.asSlice(range.start(), range.length()).address();
+        return adviseAt(bytes.asSlice(range.start(), range.length()).address(), range.length(), advice);
+    }
+
+    private static boolean adviseAt(long address, long length, int advice) {
         try {
-            return (int) MADVISE.invokeExact(address, range.length(), advice) == 0;
+            return (int) MADVISE.invokeExact(address, length, advice) == 0;
         } catch (Throwable e) {
             throw new LinkageError("madvise", e);
         }

@@ -6,6 +6,7 @@ import dev.driftwood.continuation.Supervisor;
 public final class Reservation {
     private final Supervisor supervisor;
     private long held;
+    private long prepaid;
 
     public Reservation(Supervisor supervisor) {
         this.supervisor = supervisor;
@@ -13,10 +14,24 @@ public final class Reservation {
 
     /** Call it before allocating. It throws {@link MemoryRefused} if the budget is spent. */
     public void take(long bytes) {
-        if (bytes > 0 && !supervisor.tryReserve(bytes)) {
+        long more = Math.max(0, bytes - prepaid);
+        if (more > 0 && !supervisor.tryReserve(more)) {
             throw new MemoryRefused();
         }
-        held += bytes;
+        prepaid -= bytes - more;
+        held += more;
+    }
+
+    /** Pays for an encoded run while it is on the heap. What the run takes as it is rebuilt comes out of that first. */
+    public void prepayOnHeap(long bytes) {
+        takeOnHeap(bytes);
+        prepaid = bytes * Supervisor.HEAP_WEIGHT;
+    }
+
+    /** Gives back what is left of that. */
+    public void settle() {
+        giveBack(Math.min(prepaid, held));
+        prepaid = 0;
     }
 
     public void giveBack(long bytes) {
@@ -33,6 +48,10 @@ public final class Reservation {
 
     public void giveBackOnHeap(long bytes) {
         giveBack(bytes * Supervisor.HEAP_WEIGHT);
+    }
+
+    public Supervisor supervisor() {
+        return supervisor;
     }
 
     public long held() {

@@ -37,7 +37,7 @@ import run.endive.wasm.types.SectionId;
  * a time and within its {@link JobMemory}, where running out of memory or time is only a reason to refuse the module.
  */
 public final class Preparation {
-    public static final int FORMAT = 6;
+    public static final int FORMAT = 7;
 
     /** Without debug sections. clang and its linker are 71 MiB. */
     public static final int MAX_MODULE_BYTES = 80 << 20;

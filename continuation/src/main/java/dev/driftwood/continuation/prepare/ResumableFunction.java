@@ -41,7 +41,8 @@ import java.util.function.Predicate;
 
 /**
  * Rewrites one function for the {@link UnwindTransform}, by its {@link ResumePlan}. While nothing pauses, the function
- * only tests the flag at its start, at the start of each loop that has sites, and after each site.
+ * only tests the flag at its start, at the start of each loop that has sites, and after each site. Before each site it
+ * sets the depth.
  *
  * <p>A branch cannot arrive where operands are waiting, so those are kept in new locals across each place that the plan
  * jumps to. The arguments of a call need not be saved, because the callee restores its own parameters. A frame is:
@@ -74,6 +75,9 @@ final class ResumableFunction {
     private final int tableIndex;
     private final int frameAddress;
 
+    /** The size of this frame and its callers'. It is not saved, because winding the stack up works it out again. */
+    private final int depth;
+
     private final Map<ControlBlock, Relay> relays = new HashMap<>();
     private final BitSet saved;
     private int nextSite;
@@ -86,6 +90,7 @@ final class ResumableFunction {
         this.out = new FunctionEncoder(function);
         this.tableIndex = out.addLocal(I32);
         this.frameAddress = out.addLocal(I32);
+        this.depth = out.addLocal(I32);
         this.saved = LiveLocals.afterAny(function, isSite);
         for (TypedInstruction instruction : function.instructions()) {
             if (isSite.test(instruction)) {
@@ -99,6 +104,7 @@ final class ResumableFunction {
     }
 
     ByteString encode() {
+        out.op(GLOBAL_GET, globals.depth()).constant(frameBytes()).op(I32_ADD).op(LOCAL_SET, depth);
         out.open(BLOCK, unwind);
         openRegion(function.body());
         for (TypedInstruction instruction : function.instructions()) {
@@ -119,6 +125,7 @@ final class ResumableFunction {
         List<Integer> operands = localsForOperandsOf(call, call.block());
         popInto(operands);
         arrive();
+        out.op(LOCAL_GET, depth).op(GLOBAL_SET, globals.depth());
         push(operands);
         out.copy(call);
         out.constant(nextSite++)
@@ -233,10 +240,13 @@ final class ResumableFunction {
         out.constant(offset).op(I32_ADD).op(GLOBAL_SET, globals.top());
     }
 
-    private void restoreFrame() {
-        int bytes = I32.bytes()
+    private int frameBytes() {
+        return I32.bytes()
                 + saved.stream().map(local -> out.typeOfLocal(local).bytes()).sum();
-        out.op(GLOBAL_GET, globals.top()).constant(bytes).op(I32_SUB);
+    }
+
+    private void restoreFrame() {
+        out.op(GLOBAL_GET, globals.top()).constant(frameBytes()).op(I32_SUB);
         out.op(LOCAL_TEE, frameAddress).op(GLOBAL_SET, globals.top());
         int offset = I32.bytes();
         for (int local : saved.stream().toArray()) {

@@ -1,12 +1,11 @@
 package dev.driftwood.continuation.run;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
-import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.memory.Range;
+import dev.driftwood.continuation.memory.Reservation;
 import dev.driftwood.continuation.wire.ChangedRange;
 import dev.driftwood.continuation.wire.HostCall;
 import dev.driftwood.continuation.wire.Pages;
@@ -36,7 +35,7 @@ final class Capture {
 
     long estimatedBytes() {
         long pageBytes = Range.totalLength(candidates) - run.environment.mappedBytes();
-        long ownedBytes = run.environment.ownedBytes() + run.stack.length;
+        long ownedBytes = run.environment.ownedBytes() + run.stack.size();
         if (value != null || Range.totalLength(candidates) + ownedBytes <= EXACT_ESTIMATE_BYTES) {
             return encodedBytes();
         }
@@ -52,7 +51,7 @@ final class Capture {
             return estimatedBytes();
         }
         long pageBytes = run.sandbox.slot.changedAtAGlance(candidates) - run.environment.mappedBytes();
-        return Math.max(0, pageBytes) + run.environment.ownedBytes() + run.stack.length;
+        return Math.max(0, pageBytes) + run.environment.ownedBytes() + run.stack.size();
     }
 
     int encodedBytes() {
@@ -67,7 +66,7 @@ final class Capture {
         if (value == null) {
             var paused = PausedRun.newBuilder()
                     .setRegisters(Registers.newBuilder()
-                            .setStack(ByteString.copyFrom(run.stack))
+                            .setStack(run.stack)
                             .addAllGlobals(boxed(run.sandbox.guest().globals())))
                     .setPages(pages())
                     .setOwned(run.environment.capture())
@@ -107,7 +106,7 @@ final class Capture {
      *
      * @throws IllegalArgumentException if no run of this module could have been in that state
      */
-    static Step.Yielded restore(Program program, EncodedContinuation encoded, Supervisor supervisor) {
+    static Step.Yielded restore(Program program, EncodedContinuation encoded, Reservation reservation) {
         PausedRun paused = encoded.run();
         Limits limits = fromWire(paused.getLimits());
         long size = paused.getPages().getMemoryBytes();
@@ -116,8 +115,9 @@ final class Capture {
         require(paused.getRegisters().getStack().size() <= Sandbox.MAX_STACK_BYTES, "its call stack is too deep");
         require(paused.getCpuNanos() >= 0, "its CPU time is negative");
 
-        var run = new Run(program, size, paused.getOwned(), paused.getPages().getViewsList(), limits, supervisor);
+        var run = new Run(program, size, paused.getOwned(), paused.getPages().getViewsList(), limits, reservation);
         try {
+            run.reserveSavedStack(paused.getRegisters().getStack().size());
             loadRegisters(run, paused);
             copyPages(paused.getPages(), encoded.pages(), run.sandbox.slot.bytes());
             return run.askAgain();
@@ -131,7 +131,7 @@ final class Capture {
     static void loadRegisters(Run run, PausedRun paused) {
         require(paused.getRegisters().getGlobalsCount() == run.sandbox.globalCount(), "it has the wrong globals");
         run.sandbox.guest().setGlobals(unboxed(paused.getRegisters().getGlobalsList()));
-        run.stack = paused.getRegisters().getStack().toByteArray();
+        run.stack = paused.getRegisters().getStack();
         run.cpuNanos = paused.getCpuNanos();
         run.waiting = waitingOf(run.program, paused);
     }

@@ -33,9 +33,9 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
     private static final int LENGTH_AT = 44;
     private static final int RUN_AT = 48;
 
-    /** Unsaved files, scratch files, both outputs, and room for the call stack, the arguments and the bookkeeping. */
+    /** Unsaved files, scratch files, both outputs, the call stack, and room for the arguments and the bookkeeping. */
     private static final int MAX_RUN_BYTES =
-            Limits.MAX_WRITTEN_BYTES + Limits.MAX_SCRATCH_BYTES + 2 * Limits.MAX_OUTPUT_BYTES + (32 << 20);
+            Limits.MAX_WRITTEN_BYTES + Limits.MAX_SCRATCH_BYTES + 2 * Limits.MAX_OUTPUT_BYTES + Sandbox.MAX_STACK_BYTES + (24 << 20);
 
     private static final long MAX_BYTES = RUN_AT + MAX_RUN_BYTES + Limits.MAX_MEMORY_BYTES;
     private static final ValueLayout.OfInt WORD = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -61,6 +61,11 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
             at += range.getLength();
         }
         frame.set(WORD, CRC_AT, checksum(frame));
+    }
+
+    /** How much of a frame {@link #decode} copies to the heap. */
+    static long heapBytesOf(MemorySegment frame) {
+        return frame.byteSize() < RUN_AT ? 0 : Math.clamp(frame.get(WORD, LENGTH_AT), 0, frame.byteSize() - RUN_AT);
     }
 
     /** Checks the frame. Whether the contents make sense is for {@link Capture#restore} to say. */

@@ -190,7 +190,7 @@ final class Program implements LoadedFunction {
             return new Step.Finished(failed, new Usage(Duration.ZERO, 0, 0, List.of()));
         }
         try {
-            return firstStep.apply(new Run(this, initialBytes, owned, List.of(), limits, supervisor));
+            return firstStep.apply(new Run(this, initialBytes, owned, List.of(), limits, new Reservation(supervisor)));
         } catch (MemoryRefused _) {
             return Step.Abandoned.OUT_OF_BUDGET;
         }
@@ -198,29 +198,39 @@ final class Program implements LoadedFunction {
 
     @Override
     public Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException {
-        return restore(EncodedContinuation.decode(encoded, hash), supervisor);
+        return restore(encoded, null, supervisor);
     }
 
     @Override
     public Step restoreForAnother(MemorySegment encoded, Inputs inputs, Supervisor supervisor)
             throws InvalidContinuationException {
-        EncodedContinuation decoded = EncodedContinuation.decode(encoded, hash);
+        return restore(encoded, inputs, supervisor);
+    }
+
+    private Step restore(MemorySegment encoded, @Nullable Inputs others, Supervisor supervisor)
+            throws InvalidContinuationException {
+        var reservation = new Reservation(supervisor);
+        try {
+            reservation.prepayOnHeap(EncodedContinuation.heapBytesOf(encoded));
+            EncodedContinuation decoded = EncodedContinuation.decode(encoded, hash);
+            return Capture.restore(this, others == null ? decoded : withInputs(decoded, others), reservation);
+        } catch (MemoryRefused _) {
+            return Step.Abandoned.OUT_OF_BUDGET;
+        } catch (IllegalArgumentException e) {
+            throw new InvalidContinuationException("its checksum is right, but " + e.getMessage(), e);
+        } finally {
+            reservation.settle();
+        }
+    }
+
+    private static EncodedContinuation withInputs(EncodedContinuation decoded, Inputs inputs)
+            throws InvalidContinuationException {
         var run = decoded.run().toBuilder();
         var owned = run.getOwnedBuilder();
         if (owned.getLooksList().contains(InputLook.ENTROPY.toString())) {
             throw new InvalidContinuationException("it has looked at its time or its randomness");
         }
         Environment.setInputs(owned, inputs);
-        return restore(new EncodedContinuation(run.build(), decoded.pages()), supervisor);
-    }
-
-    private Step restore(EncodedContinuation decoded, Supervisor supervisor) throws InvalidContinuationException {
-        try {
-            return Capture.restore(this, decoded, supervisor);
-        } catch (MemoryRefused _) {
-            return Step.Abandoned.OUT_OF_BUDGET;
-        } catch (IllegalArgumentException e) {
-            throw new InvalidContinuationException("its checksum is right, but " + e.getMessage(), e);
-        }
+        return new EncodedContinuation(run.build(), decoded.pages());
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.run;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Limits;
@@ -9,13 +10,17 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.Usage;
 import dev.driftwood.continuation.engine.Trap;
+import dev.driftwood.continuation.engine.jvm.StackPointer;
 import dev.driftwood.continuation.host.Environment;
+import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Interruption.Exit;
 import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.host.Interruption.Return;
 import dev.driftwood.continuation.host.Interruption.Suspension;
 import dev.driftwood.continuation.memory.MemoryRefused;
+import dev.driftwood.continuation.memory.Range;
 import dev.driftwood.continuation.memory.Reservation;
+import dev.driftwood.continuation.memory.ThreadStack;
 import dev.driftwood.continuation.run.Waiting.Exiting;
 import dev.driftwood.continuation.run.Waiting.InCall;
 import dev.driftwood.continuation.run.Waiting.WithResult;
@@ -35,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * guest the call's result. A run that has moved takes exactly the same path, so it cannot behave differently.
  */
 final class Run {
-    private static final byte[] NO_STACK = {};
-
     final Program program;
     final Sandbox sandbox;
     final Environment environment;
@@ -45,10 +48,12 @@ final class Run {
 
     Limits limits;
     Waiting waiting = new Exiting();
-    byte[] stack = NO_STACK;
+    ByteString stack = ByteString.EMPTY;
     long cpuNanos;
     private @Nullable Effect unwindingFor;
     private long reservedFrameBytes;
+    private long reservedSavedStackBytes;
+    private long reservedThreadStackBytes;
 
     Run(
             Program program,
@@ -56,11 +61,11 @@ final class Run {
             OwnedValues owned,
             List<ViewReference> views,
             Limits limits,
-            Supervisor supervisor) {
+            Reservation reservation) {
         this.program = program;
         this.limits = limits;
-        this.supervisor = supervisor;
-        this.reservation = new Reservation(supervisor);
+        this.supervisor = reservation.supervisor();
+        this.reservation = reservation;
         Sandbox taken = null;
         try {
             reservation.take(memoryBytes);
@@ -101,6 +106,7 @@ final class Run {
             }
             environment.refetchViews();
             sandbox.beginRewinding(stack);
+            stack = ByteString.EMPTY;
             return runGuest();
         });
     }
@@ -132,10 +138,14 @@ final class Run {
 
     /** The guest calls an import. */
     long call(int importIndex, long[] arguments) {
+        HostFunction function = program.imports.get(importIndex);
+        if (function.mayYield() && !sandbox.hasRoomToUnwind()) {
+            throw new Failure(Failed.TRAP, "its calls nested too deeply to be saved");
+        }
         try {
-            return program.imports.get(importIndex).call(environment, arguments);
+            return function.call(environment, arguments);
         } catch (Suspension suspension) {
-            assert program.imports.get(importIndex).mayYield() : "the callers of this import cannot pause";
+            assert function.mayYield() : "the callers of this import cannot pause";
             waiting = new InCall(importIndex, arguments);
             unwindingFor = suspension.effect();
             sandbox.beginUnwinding();
@@ -171,18 +181,46 @@ final class Run {
         }
     }
 
+    /** For the stack of this pause, in place of the last one's. It counts whole pages, so that most pauses never ask. */
+    void reserveSavedStack(int bytes) {
+        long more = (bytes & -Range.PAGE_BYTES) - reservedSavedStackBytes;
+        if (more > 0) {
+            reservation.takeOnHeap(more);
+        } else {
+            reservation.giveBackOnHeap(-more);
+        }
+        reservedSavedStackBytes += more;
+    }
+
+    /** It is kept until the guest pauses or ends. */
+    void reserveThreadStack(long bytes) {
+        if (bytes > reservedThreadStackBytes) {
+            reservation.take(bytes - reservedThreadStackBytes);
+            reservedThreadStackBytes = bytes;
+        }
+    }
+
+    private void releaseThreadStack() {
+        if (reservedThreadStackBytes > 0) {
+            ThreadStack.release(StackPointer.now(), reservedThreadStackBytes);
+            reservation.giveBack(reservedThreadStackBytes);
+            reservedThreadStackBytes = 0;
+        }
+    }
+
     private Step runGuest() {
         try {
-            byte[] unwound = sandbox.run();
+            ByteString unwound = sandbox.run();
             if (unwound != null) {
                 stack = unwound;
                 return pause(Objects.requireNonNull(unwindingFor));
             }
         } catch (Exit _) {
             // The same as returning from main.
+        } finally {
+            releaseThreadStack();
         }
         waiting = new Exiting();
-        stack = NO_STACK;
         environment.endStartUp();
         return finish(environment.finish());
     }
@@ -242,7 +280,7 @@ final class Run {
     private Step fail(Failure failure, String guestStack) {
         environment.recordFailure(failure, guestStack);
         waiting = new Exiting();
-        stack = NO_STACK;
+        stack = ByteString.EMPTY;
         try {
             return finish(environment.finish());
         } catch (Suspension suspension) {

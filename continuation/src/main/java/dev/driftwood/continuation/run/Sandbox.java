@@ -1,7 +1,6 @@
 package dev.driftwood.continuation.run;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
@@ -84,8 +83,10 @@ final class Sandbox implements Host {
     }
 
     /** Runs the program until it ends, which gives null, or until it has been unwound, which gives its stack. */
-    byte @Nullable [] run() {
+    @Nullable
+    ByteString run() {
         interrupted = true;
+        guest.setGlobal(control.depth(), 0);
         try {
             guest.run();
         } catch (Trap trap) {
@@ -99,6 +100,11 @@ final class Sandbox implements Host {
         return unwinding ? finishUnwinding() : null;
     }
 
+    /** From within a host call that may pause, whether or not it will. */
+    boolean hasRoomToUnwind() {
+        return Integer.compareUnsigned(guest.global(control.depth()), MAX_STACK_BYTES) <= 0;
+    }
+
     /** From within a host call: once that returns, every frame saves itself and returns too. */
     void beginUnwinding() {
         openScratch(0);
@@ -106,10 +112,10 @@ final class Sandbox implements Host {
     }
 
     /** The next {@link #run} rebuilds these frames, and repeats the host call that they were in. */
-    void beginRewinding(byte[] stack) {
-        openScratch(stack.length).copyFrom(MemorySegment.ofArray(stack));
+    void beginRewinding(ByteString stack) {
+        stack.copyTo(openScratch(stack.size()).asByteBuffer());
         rewinding = true;
-        rewoundBytes = stack.length;
+        rewoundBytes = stack.size();
     }
 
     /** Leaves nothing of the run behind. */
@@ -153,6 +159,11 @@ final class Sandbox implements Host {
         tenant().reserveFrames(bytes);
     }
 
+    @Override
+    public void reserveThreadStack(long bytes) {
+        tenant().reserveThreadStack(bytes);
+    }
+
     /** One host call can take as long as a whole loop, and the engines do not poll between two of them. */
     private void poll() {
         if (guest.isStopped()) {
@@ -160,10 +171,11 @@ final class Sandbox implements Host {
         }
     }
 
-    private byte[] finishUnwinding() {
+    private ByteString finishUnwinding() {
         unwinding = false;
         int length = Math.clamp(guest.global(control.top()) - slot.size(), 0, MAX_STACK_BYTES);
-        byte[] stack = slot.bytes().asSlice(slot.size(), length).toArray(JAVA_BYTE);
+        tenant().reserveSavedStack(length);
+        var stack = ByteString.copyFrom(slot.bytes().asSlice(slot.size(), length).asByteBuffer());
         closeScratch(length);
         return stack;
     }

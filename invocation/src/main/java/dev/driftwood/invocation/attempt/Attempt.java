@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.memory.Lodger;
@@ -36,6 +37,9 @@ public final class Attempt {
 
     private static final int MAX_SHARED_LOOK_UPS = 32;
 
+    /** A history is paid for in whole steps of this size, so that most calls never ask. */
+    private static final int HISTORY_GRAIN_BYTES = 4 << 10;
+
     private final Request request;
     private final Journey journey;
     private volatile @Nullable InvocationNumber number;
@@ -50,6 +54,7 @@ public final class Attempt {
     private volatile @Nullable TaskOrder task;
     private BooleanSupplier isCancelled = () -> false;
     private @Nullable Lodger lodger;
+    private long paidHistoryBytes;
 
     private Attempt(@Nullable InvocationNumber number, Request request, History history, Journey journey) {
         this.number = number;
@@ -293,9 +298,20 @@ public final class Attempt {
         return journey;
     }
 
-    /** About what its request and its history take. */
+    /** About what its request takes, which its function pays for unless that is spilled. */
     public long heapBytes() {
-        return request.getSerializedSize() + capture.getSerializedSize() + history.draftBytes();
+        return request.getSerializedSize() + capture.getSerializedSize();
+    }
+
+    /** Call it before each effect. It may wait for memory, which stays reserved until the attempt leaves this node. */
+    void payForHistory() throws Superseded {
+        long more = (history.heapBytes() - paidHistoryBytes) / HISTORY_GRAIN_BYTES * HISTORY_GRAIN_BYTES;
+        if (more > 0 && lodger != null) {
+            if (!lodger.tryReserve(Supervisor.HEAP_WEIGHT * more)) {
+                throw new Superseded("this node has no memory for its history");
+            }
+            paidHistoryBytes += more;
+        }
     }
 
     /** Whether its history has every answer that it was given. */

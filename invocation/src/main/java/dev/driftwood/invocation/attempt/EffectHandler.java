@@ -38,6 +38,7 @@ public record EffectHandler(
     private Optional<Step.Finished> handle(Attempt attempt, Step step) throws Doomed, Superseded, HomeUnreachable {
         while (step instanceof Step.Yielded(Effect effect, Continuation rest)) {
             try (rest) {
+                attempt.payForHistory();
                 if (CapturedOutputs.concerns(attempt, effect)) {
                     Answer answer = outputs.perform(attempt, effect, rest);
                     step = turn(attempt, () -> rest.resume(answer));

@@ -29,6 +29,7 @@ final class History {
     }
 
     private final Deque<Intent> ahead;
+    private final long aheadBytes;
     private final ByteString branch;
     private Intent.Builder draft;
     private int step;
@@ -37,6 +38,7 @@ final class History {
 
     History(PackedHistory packed) {
         ahead = new ArrayDeque<>(packed.getAheadList());
+        aheadBytes = ahead.stream().mapToLong(Intent::getSerializedSize).sum();
         branch = packed.getBranch();
         draft = packed.getDraft().toBuilder();
         step = packed.getStep();
@@ -153,9 +155,9 @@ final class History {
         return bytes <= MAX_BYTES;
     }
 
-    /** At most. */
-    long draftBytes() {
-        return Math.min(bytes, MAX_BYTES);
+    /** At most, for what it has seen and what it replays. */
+    long heapBytes() {
+        return Math.min(bytes, MAX_BYTES) + aheadBytes;
     }
 
     boolean isReplaying() {

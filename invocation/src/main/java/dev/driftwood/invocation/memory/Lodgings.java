@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -95,7 +96,7 @@ public final class Lodgings implements AutoCloseable {
 
     Optional<Budget.Lease> take(Lodger lodger, long bytes) {
         Optional<Budget.Lease> lease = tryTake(lodger, bytes);
-        boolean couldFit = (double) (lodger.bytes() + bytes) <= (double) budget.capacityBytes() * (1 - KEPT_FROM_LARGE);
+        boolean couldFit = fits(lodger.bytes() + bytes, KEPT_FROM_LARGE);
         if (lease.isPresent() || !couldFit) {
             return lease;
         }
@@ -126,16 +127,17 @@ public final class Lodgings implements AutoCloseable {
 
     /** Only if the waiters hold so much that no function's ending could make room. */
     private void evictFor(Lodger lodger) {
-        Map<Lodger, Long> wishes = Map.copyOf(waiting);
-        List<Lodger> holding = Stream.concat(wishes.keySet().stream(), parents.stream())
+        Map<Lodger, Long> holdings = Stream.concat(waiting.keySet().stream(), parents.stream())
                 .distinct()
-                .filter(other -> other.tiedBytes() > 0 && !other.isCancelled())
-                .toList();
-        long othersBytes = budget.usedBytes()
-                - holding.stream().mapToLong(Lodger::tiedBytes).sum();
+                .collect(Collectors.toMap(other -> other, Lodger::tiedBytes));
+        // The wishes are read last, so that one which has just been granted is not counted as held and as wanted.
+        Map<Lodger, Long> wishes = Map.copyOf(waiting);
+        holdings.keySet().removeIf(other -> other.isCancelled() || !(wishes.containsKey(other) || parents.contains(other)));
+        long tiedBytes = holdings.values().stream().mapToLong(Long::longValue).sum();
         if (wishes.entrySet().stream()
-                .noneMatch(wish -> isFree(wish.getValue() - othersBytes, keptFrom(wish.getKey(), wish.getValue())))) {
-            holding.stream()
+                .noneMatch(wish -> fits(tiedBytes + wish.getValue(), keptFrom(wish.getKey(), wish.getValue())))) {
+            holdings.keySet().stream()
+                    .filter(other -> other.tiedBytes() > 0)
                     .max(Lodger.BY_AGE)
                     .filter(youngest -> Lodger.BY_AGE.compare(lodger, youngest) < 0)
                     .map(youngest -> youngest.head().equals(lodger.head()) ? youngest : youngest.head())
@@ -175,7 +177,11 @@ public final class Lodgings implements AutoCloseable {
     }
 
     private boolean isFree(long bytes, double shareKept) {
-        return (double) (budget.usedBytes() + bytes) <= (double) budget.capacityBytes() * (1 - shareKept);
+        return fits(budget.usedBytes() + bytes, shareKept);
+    }
+
+    private boolean fits(long bytes, double shareKept) {
+        return (double) bytes <= (double) budget.capacityBytes() * (1 - shareKept);
     }
 
     Stalls stalls() {

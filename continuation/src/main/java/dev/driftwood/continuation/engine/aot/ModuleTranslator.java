@@ -10,6 +10,7 @@ import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.binary.Signature;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
+import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.job.ChildJvm;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.wire.NativeCode;
@@ -130,6 +131,7 @@ final class ModuleTranslator {
                 + "#define DW_LEAST_BYTES " + (long) module.initialPages() * Host.WASM_PAGE_BYTES + "\n"
                 + "#define DW_TABLE_SIZE " + module.tableSize() + "\n"
                 + "#define DW_MAX_DEPTH " + Guest.MAX_CALL_DEPTH + "\n"
+                + "#define DW_FREE_STACK_BYTES " + Host.FREE_STACK_BYTES + "\n"
                 + "#define DW_STACK_BYTES " + NativeGuest.STACK_BYTES + "\n";
     }
 

@@ -50,6 +50,7 @@ final class NativeGuest implements Guest {
     private static final int GLOBALS = 80;
 
     private static final int GROW_MEMORY = -1;
+    private static final int RESERVE_STACK = -2;
     private static final int NO_LEAF = -1;
     private static final int MAX_FRAMES_REPORTED = 1024;
     /** Instances of different threads must not share one. */
@@ -161,12 +162,18 @@ final class NativeGuest implements Guest {
     private static long onHostCall(long instanceAddress, int importIndex, long argumentsAddress) {
         NativeGuest guest = Objects.requireNonNull(ON_THREAD.get().running);
         try {
-            boolean grows = importIndex == GROW_MEMORY;
-            long count = grows ? 1 : guest.shape.getImportParameterCounts(importIndex);
+            long count = importIndex < 0 ? 1 : guest.shape.getImportParameterCounts(importIndex);
             long[] arguments = MemorySegment.ofAddress(argumentsAddress)
                     .reinterpret(count * Long.BYTES)
                     .toArray(JAVA_LONG);
-            return grows ? guest.host.growMemory((int) arguments[0]) : guest.host.call(importIndex, arguments);
+            return switch (importIndex) {
+                case GROW_MEMORY -> guest.host.growMemory((int) arguments[0]);
+                case RESERVE_STACK -> {
+                    guest.host.reserveThreadStack(arguments[0]);
+                    yield 0;
+                }
+                default -> guest.host.call(importIndex, arguments);
+            };
         } catch (Throwable e) {
             guest.thrown = e;
             guest.instance.set(JAVA_LONG, HOST_THREW, 1);

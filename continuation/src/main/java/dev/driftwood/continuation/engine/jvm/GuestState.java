@@ -18,13 +18,16 @@ public final class GuestState extends EndiveMemory {
     private static final long MAX_FRAME_BYTES = 24 << 20;
 
     /** What guest code may use of a guest thread's stack, which has 8 MiB more. The JIT's first frames are large. */
-    private static final long STACK_BYTES = 40 << 20;
+    private static final long STACK_BYTES = 120 << 20;
 
     /** More than any one call can take of the thread's stack, interpreted or compiled, since a method has 64 KiB at most. */
     private static final long MOST_BYTES_PER_CALL = 512 << 10;
 
     /** So many calls may pass the stack's limit before that is noticed, which leaves half of the rest for the host. */
     private static final int UNMEASURED_CALLS = 8;
+
+    /** The stack is paid for when it is measured, so that is done often even while there is plenty of it. */
+    private static final long MOST_UNMEASURED_BYTES = 32 << 20;
 
     private static final long[] NO_FRAME = {};
 
@@ -38,6 +41,7 @@ public final class GuestState extends EndiveMemory {
      */
     private long stackFloor;
 
+    private long paidStackBytes;
     private int callsThatFitted;
     private int callsThatFit;
 
@@ -70,6 +74,7 @@ public final class GuestState extends EndiveMemory {
     /** Guest code is about to start on this thread. */
     void beginStack() {
         stackFloor = StackPointer.now() - STACK_BYTES;
+        paidStackBytes = Host.FREE_STACK_BYTES;
         allowCallsIn(STACK_BYTES);
     }
 
@@ -90,11 +95,15 @@ public final class GuestState extends EndiveMemory {
         if (left < 0) {
             throw new Trap(Cause.CALL_DEPTH);
         }
+        if (STACK_BYTES - left > paidStackBytes) {
+            paidStackBytes = Math.min((STACK_BYTES - left) * 5 / 4, STACK_BYTES);
+            host.reserveThreadStack(paidStackBytes);
+        }
         allowCallsIn(left);
     }
 
     private void allowCallsIn(long bytes) {
-        callsThatFitted = (int) (bytes / MOST_BYTES_PER_CALL) + UNMEASURED_CALLS;
+        callsThatFitted = (int) (Math.min(bytes, MOST_UNMEASURED_BYTES) / MOST_BYTES_PER_CALL) + UNMEASURED_CALLS;
         callsThatFit = callsThatFitted;
     }
 

@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Tells how far the calling thread's stack has grown, which Java itself cannot. It costs one quick system call. */
-final class StackPointer {
+public final class StackPointer {
     /** More than a {@code ucontext_t} takes on either processor. */
     private static final int CONTEXT_BYTES = 8 << 10;
 
@@ -35,7 +35,7 @@ final class StackPointer {
     private StackPointer() {}
 
     /** An address, which falls as the stack grows. */
-    static long now() {
+    public static long now() {
         MemorySegment context = CONTEXT.get();
         try {
             var _ = (int) GET_CONTEXT.invokeExact(context);

@@ -29,6 +29,7 @@ typedef struct { u32 signature; void (*function)(void); } dw_element;
 extern const dw_element dw_table[DW_TABLE_SIZE + 1];
 _Noreturn void dw_trap(dw_instance *instance, int cause);
 u64 dw_host(dw_instance *instance, s32 import, u64 *arguments);
+__attribute__((cold, noinline, preserve_most)) void dw_lower_floor(dw_instance *instance);
 
 #define DW_LIKELY(condition) __builtin_expect(!!(condition), 1)
 #define DW_TRAP(cause) goto dw_##cause
@@ -68,7 +69,8 @@ typedef union __attribute__((packed)) {
   const u32 dw_depth = instance->depth++; \
   instance->calls[dw_depth] = index;      \
   DW_POLL;                                \
-  DW_REQUIRE(dw_depth < DW_MAX_DEPTH && (char *)__builtin_frame_address(0) > instance->stack_floor, CALL_DEPTH)
+  DW_REQUIRE(dw_depth < DW_MAX_DEPTH, CALL_DEPTH); \
+  if (!DW_LIKELY((char *)__builtin_frame_address(0) > instance->stack_floor)) dw_lower_floor(instance)
 #define DW_LEAVE instance->depth = dw_depth
 #define DW_CHECK_CALLEE(at, id) DW_REQUIRE(at < DW_TABLE_SIZE && dw_table[at].signature == id, BAD_FUNCTION_POINTER)
 
@@ -83,11 +85,20 @@ u64 dw_host(dw_instance *instance, s32 import, u64 *arguments) {
   return result;
 }
 
+/* Has the host pay for twice the stack that is in use. The way out lies where the stack began. */
+__attribute__((preserve_most)) void dw_lower_floor(dw_instance *instance) {
+  u64 used = (u64)instance->way_out - (u64)__builtin_frame_address(0);
+  if (used >= DW_STACK_BYTES) dw_trap(instance, DW_CALL_DEPTH);
+  u64 paid = 2 * used < DW_STACK_BYTES ? 2 * used : DW_STACK_BYTES;
+  dw_host(instance, -2, &paid);
+  instance->stack_floor = (char *)((u64)instance->way_out - paid);
+}
+
 /* Returns zero, or the cause of a trap. */
 __attribute__((visibility("default"))) int dw_enter(dw_instance *instance) {
   jmp_buf here;
   instance->way_out = &here;
-  instance->stack_floor = (char *)__builtin_frame_address(0) - DW_STACK_BYTES;
+  instance->stack_floor = (char *)__builtin_frame_address(0) - DW_FREE_STACK_BYTES;
   int cause = _setjmp(here);
   if (cause == 0) DW_ENTRY_POINT(instance);
   return cause;
