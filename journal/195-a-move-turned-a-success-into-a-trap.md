@@ -13,10 +13,10 @@ A saved stack could be only 8 MiB, and that was noticed only while it was being 
 
 - Prepared code counts what its frames would take if they were saved (`ResumableFunction`). Every host call that may pause checks that
   count, whether or not it pauses.
-- The limit is 24 MiB, as for the native engine's own stack, so the recursion above succeeds.
+- The limit is 16 MiB, so the recursion above succeeds. It is less than either engine has room for, so that it is met first.
 - That recursion also trapped on the JVM engine, whose frames are about five times as large, so a move between engines had the same
   effect. Its stack may now be 120 MiB, which [is paid for](196-stacks-and-histories-were-in-no-budget.md). At 40,000 calls, both engines ran
-  frames of 60 numbers, and neither ran 75. Between those, the engine and the JIT still decide, as the guide says.
+  frames of 60 numbers, and neither ran 75. For frames that large which never call the host, the engine and the JIT still decide, as the guide says.
 
 ## Test
 
@@ -25,4 +25,4 @@ A saved stack could be only 8 MiB, and that was noticed only while it was being 
 ## Cost
 
 Each function that may pause does one addition, and one store before each call that may pause. This was not measured. Prepared modules have
-a new format. A stack that would take over 24 MiB to save now traps at such a call even if it would not have paused.
+a new format. A stack that would take over 16 MiB to save now traps at such a call even if it would not have paused.

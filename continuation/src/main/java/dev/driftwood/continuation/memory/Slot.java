@@ -23,7 +23,7 @@ import java.util.List;
  * shrinks during a run, and {@link #reset} returns all of that to the image. The windows are the host's alone.
  */
 public final class Slot implements AutoCloseable {
-    public static final int SCRATCH_BYTES = 24 << 20;
+    public static final int SCRATCH_BYTES = 16 << 20;
     public static final int WINDOWS = 4;
     public static final int WINDOW_BYTES = 1 << 20;
 

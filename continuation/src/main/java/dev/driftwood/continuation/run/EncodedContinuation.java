@@ -11,6 +11,7 @@ import dev.driftwood.continuation.wire.PausedRun;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -63,13 +64,12 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
         frame.set(WORD, CRC_AT, checksum(frame));
     }
 
-    /** How much of a frame {@link #decode} copies to the heap. */
-    static long heapBytesOf(MemorySegment frame) {
-        return frame.byteSize() < RUN_AT ? 0 : Math.clamp(frame.get(WORD, LENGTH_AT), 0, frame.byteSize() - RUN_AT);
-    }
-
-    /** Checks the frame. Whether the contents make sense is for {@link Capture#restore} to say. */
-    static EncodedContinuation decode(MemorySegment frame, ByteString moduleHash) throws InvalidContinuationException {
+    /**
+     * Checks the frame. Whether the contents make sense is for {@link Capture#restore} to say.
+     *
+     * @param payForHeap is told how much of a sound frame is about to be copied to the heap
+     */
+    static EncodedContinuation decode(MemorySegment frame, ByteString moduleHash, LongConsumer payForHeap) throws InvalidContinuationException {
         require(frame.byteSize() >= RUN_AT && frame.get(WORD, 0) == MAGIC, "it is not a continuation");
         require(frame.byteSize() <= MAX_BYTES, "it is larger than any continuation can be");
         int version = frame.get(WORD, VERSION_AT);
@@ -80,6 +80,7 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
         require(hash.equals(moduleHash), "it belongs to another module");
         int length = frame.get(WORD, LENGTH_AT);
         require(length >= 0 && length <= Math.min(MAX_RUN_BYTES, frame.byteSize() - RUN_AT), "its length is wrong");
+        payForHeap.accept(length);
         try {
             PausedRun run = PausedRun.parseFrom(frame.asSlice(RUN_AT, length).toArray(JAVA_BYTE));
             return new EncodedContinuation(run, frame.asSlice(RUN_AT + length));

@@ -211,8 +211,7 @@ final class Program implements LoadedFunction {
             throws InvalidContinuationException {
         var reservation = new Reservation(supervisor);
         try {
-            reservation.prepayOnHeap(EncodedContinuation.heapBytesOf(encoded));
-            EncodedContinuation decoded = EncodedContinuation.decode(encoded, hash);
+            EncodedContinuation decoded = EncodedContinuation.decode(encoded, hash, reservation::prepayOnHeap);
             return Capture.restore(this, others == null ? decoded : withInputs(decoded, others), reservation);
         } catch (MemoryRefused _) {
             return Step.Abandoned.OUT_OF_BUDGET;

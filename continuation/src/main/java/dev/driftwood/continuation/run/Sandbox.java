@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Sandbox implements Host {
+    /** Either engine has room for more, so it is this limit, which is the same everywhere, that a call to the host meets. */
     static final int MAX_STACK_BYTES = Slot.SCRATCH_BYTES;
 
     /** The kernel's page tables and mappings for a slot, and the small objects here. It also bounds their number. */

@@ -91,7 +91,7 @@ class DecoderFuzzTest {
     void aForgeryWithARightChecksumIsRejectedOrEndsLikeAnyFunction(@ForAll Random random)
             throws InvalidContinuationException {
         Sample sample = SAMPLES.get(random.nextInt(SAMPLES.size()));
-        var genuine = EncodedContinuation.decode(MemorySegment.ofArray(sample.encoded), sample.program.hash);
+        var genuine = EncodedContinuation.decode(MemorySegment.ofArray(sample.encoded), sample.program.hash, _ -> {});
         Message forged = genuine.run();
         for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
             forged = mutate(forged, random);

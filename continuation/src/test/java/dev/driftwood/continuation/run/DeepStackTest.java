@@ -29,27 +29,27 @@ import org.junit.jupiter.api.Test;
 class DeepStackTest {
     private static final int MIB = 1 << 20;
     private static final int DEPTH = 40_000;
-    private static final int LIVE_LOCALS = 30;
+    private static final int LIVE_LOCALS = 24;
     private static final long LEAST_STACK_BYTES = (long) DEPTH * LIVE_LOCALS * Long.BYTES;
     private static final Inputs NONE = Runs.inputs("{}");
 
     /** A window has this byte, so the read pauses only if the function has moved. */
     private static final String READ = "(call $read_a_byte)";
 
-    private static final String FROM_MEMORY = "(i64.load (i32.const N00))";
-    private static final BothEngines READS = recursion(LIVE_LOCALS, FROM_MEMORY, READ);
-    private static final BothEngines PAUSES = recursion(LIVE_LOCALS, FROM_MEMORY, "(call $open_it)");
-    private static final BothEngines COMPUTES = recursion(LIVE_LOCALS, FROM_MEMORY, "");
+    private static final String LOAD = "(local.set N (i64.load (i32.const N00)))";
+    private static final String STORE = "(i64.store (i32.const N00) (local.get N))";
+    private static final BothEngines READS = recursion(30, READ);
+    private static final BothEngines PAUSES = recursion(LIVE_LOCALS, "(call $open_it)");
+    private static final BothEngines COMPUTES = recursion(LIVE_LOCALS, "");
 
     @Test
     void aDeepRecursionSucceedsWhetherOrNotItHasToPause() {
         assertThat(bothWays(READS, NONE).outcome()).isInstanceOf(Outcome.Succeeded.class);
     }
 
-    /** Constants take no room on a compiled function's stack, but they are saved like any other local. */
     @Test
     void aStackThatCouldNotBeSavedTrapsWhetherOrNotItHasToPause() {
-        LoadedFunction compiled = recursion(80, "(i64.const 7)", READ).each().getLast();
+        LoadedFunction compiled = recursion(54, READ).each().getLast();
 
         assertThat(failure(LocalRunner.inPlace(compiled, Runs.objects()).run("{}")))
                 .isEqualTo(failure(LocalRunner.moving(compiled, Runs.objects()).run("{}")))
@@ -125,7 +125,7 @@ class DeepStackTest {
         });
     }
 
-    private static BothEngines recursion(int locals, String value, String atTheBottom) {
+    private static BothEngines recursion(int locals, String atTheBottom) {
         return Guests.wat("""
                 (module
                   (import "driftwood" "open" (func $open (param i32 i32) (result i32)))
@@ -137,9 +137,9 @@ class DeepStackTest {
                     (if (local.get $left) (then (call $down (i32.sub (local.get $left) (i32.const 1)))) (else %s)) %s)
                   (func (export "_start") (call $open_it) (call $read_a_byte) (call $open_it) (call $down (i32.const %d))))""".formatted(
                         "i64 ".repeat(locals),
-                        forEach(locals, "(local.set N " + value + ")"),
+                        forEach(locals, LOAD),
                         atTheBottom,
-                        forEach(locals, "(i64.store (i32.const N00) (local.get N))"),
+                        forEach(locals, STORE),
                         DEPTH));
     }
 
