@@ -39,7 +39,9 @@ final class ForkCalls {
         }
         List<Step.Finished> tasks = ((Answer.Joined) answer).tasks();
         long resultBytes = tasks.stream()
-                .mapToLong(task -> task.outcome() instanceof Outcome.Returned ended ? ended.result().size() : 0)
+                .mapToLong(task -> task.outcome() instanceof Outcome.Returned ended
+                        ? ended.result().size()
+                        : 0)
                 .sum();
         environment.joined.makeRoom((int) Math.min(resultBytes, Effect.Fork.MAX_BYTES_OF_ALL_RESULTS));
         long at = 0;

@@ -35,8 +35,11 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
     private static final int RUN_AT = 48;
 
     /** Unsaved files, scratch files, both outputs, the call stack, and room for the arguments and the bookkeeping. */
-    private static final int MAX_RUN_BYTES =
-            Limits.MAX_WRITTEN_BYTES + Limits.MAX_SCRATCH_BYTES + 2 * Limits.MAX_OUTPUT_BYTES + Sandbox.MAX_STACK_BYTES + (24 << 20);
+    private static final int MAX_RUN_BYTES = Limits.MAX_WRITTEN_BYTES
+            + Limits.MAX_SCRATCH_BYTES
+            + 2 * Limits.MAX_OUTPUT_BYTES
+            + Sandbox.MAX_STACK_BYTES
+            + (24 << 20);
 
     private static final long MAX_BYTES = RUN_AT + MAX_RUN_BYTES + Limits.MAX_MEMORY_BYTES;
     private static final ValueLayout.OfInt WORD = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -69,7 +72,8 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
      *
      * @param payForHeap is told how much of a sound frame is about to be copied to the heap
      */
-    static EncodedContinuation decode(MemorySegment frame, ByteString moduleHash, LongConsumer payForHeap) throws InvalidContinuationException {
+    static EncodedContinuation decode(MemorySegment frame, ByteString moduleHash, LongConsumer payForHeap)
+            throws InvalidContinuationException {
         require(frame.byteSize() >= RUN_AT && frame.get(WORD, 0) == MAGIC, "it is not a continuation");
         require(frame.byteSize() <= MAX_BYTES, "it is larger than any continuation can be");
         int version = frame.get(WORD, VERSION_AT);

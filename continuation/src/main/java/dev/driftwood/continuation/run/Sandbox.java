@@ -176,7 +176,8 @@ final class Sandbox implements Host {
         unwinding = false;
         int length = Math.clamp(guest.global(control.top()) - slot.size(), 0, MAX_STACK_BYTES);
         tenant().reserveSavedStack(length);
-        var stack = ByteString.copyFrom(slot.bytes().asSlice(slot.size(), length).asByteBuffer());
+        var stack =
+                ByteString.copyFrom(slot.bytes().asSlice(slot.size(), length).asByteBuffer());
         closeScratch(length);
         return stack;
     }

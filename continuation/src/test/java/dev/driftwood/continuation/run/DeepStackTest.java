@@ -102,7 +102,8 @@ class DeepStackTest {
 
     /** Of the mapping that holds the calling thread's stack. */
     private static long residentStackBytes() throws IOException {
-        String[] call = Files.readString(Path.of("/proc/thread-self/syscall")).strip().split(" ", -1);
+        String[] call =
+                Files.readString(Path.of("/proc/thread-self/syscall")).strip().split(" ", -1);
         long pointer = Long.decode(call[call.length - 2]);
         List<String> lines = Files.readAllLines(Path.of("/proc/self/smaps"));
         return lines.stream()
@@ -136,11 +137,7 @@ class DeepStackTest {
                   (func $down (param $left i32) (local %s) %s
                     (if (local.get $left) (then (call $down (i32.sub (local.get $left) (i32.const 1)))) (else %s)) %s)
                   (func (export "_start") (call $open_it) (call $read_a_byte) (call $open_it) (call $down (i32.const %d))))""".formatted(
-                        "i64 ".repeat(locals),
-                        forEach(locals, LOAD),
-                        atTheBottom,
-                        forEach(locals, STORE),
-                        DEPTH));
+                        "i64 ".repeat(locals), forEach(locals, LOAD), atTheBottom, forEach(locals, STORE), DEPTH));
     }
 
     private static String forEach(int locals, String code) {

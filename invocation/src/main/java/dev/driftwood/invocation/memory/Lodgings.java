@@ -132,7 +132,8 @@ public final class Lodgings implements AutoCloseable {
                 .collect(Collectors.toMap(other -> other, Lodger::tiedBytes));
         // The wishes are read last, so that one which has just been granted is not counted as held and as wanted.
         Map<Lodger, Long> wishes = Map.copyOf(waiting);
-        holdings.keySet().removeIf(other -> other.isCancelled() || !(wishes.containsKey(other) || parents.contains(other)));
+        holdings.keySet()
+                .removeIf(other -> other.isCancelled() || !(wishes.containsKey(other) || parents.contains(other)));
         long tiedBytes = holdings.values().stream().mapToLong(Long::longValue).sum();
         if (wishes.entrySet().stream()
                 .noneMatch(wish -> fits(tiedBytes + wish.getValue(), keptFrom(wish.getKey(), wish.getValue())))) {

@@ -67,6 +67,7 @@ class BigHeapTest {
                 8,
                 i -> cluster.invoke(node, "fork-" + i, "pieces", Map.of("tasks", 8)));
 
-        assertThat(replies).allSatisfy(reply -> assertThat(reply.result()).as("%s", reply).isEqualTo("abcdefgh"));
+        assertThat(replies)
+                .allSatisfy(reply -> assertThat(reply.result()).as("%s", reply).isEqualTo("abcdefgh"));
     }
 }

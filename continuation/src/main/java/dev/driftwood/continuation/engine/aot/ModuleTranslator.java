@@ -10,7 +10,6 @@ import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.binary.Signature;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
-import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.job.ChildJvm;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.wire.NativeCode;
