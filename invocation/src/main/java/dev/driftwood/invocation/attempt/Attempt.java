@@ -300,7 +300,7 @@ public final class Attempt {
 
     /** About what its request takes, which its function pays for unless that is spilled. */
     public long heapBytes() {
-        return request.getSerializedSize() + capture.getSerializedSize();
+        return (long) request.getSerializedSize() + capture.getSerializedSize();
     }
 
     /** Call it before each effect. It may wait for memory, which stays reserved until the attempt leaves this node. */
