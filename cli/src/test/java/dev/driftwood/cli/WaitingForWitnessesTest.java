@@ -32,7 +32,7 @@ class WaitingForWitnessesTest {
             Retrying.untilOk(PATIENCE, () -> client.createBucket("box"));
             Retrying.untilOk(PATIENCE, () -> client.put("box/key", "saved"));
             assertThat(terminal.succeeds("trust", "--not-restored", "s0").out()).contains("nothing has changed");
-            cluster.killAll();
+            cluster.powerOffAll();
             List<LabNode> back = Stream.of("s0", "s1", "c0").map(cluster::node).toList();
             back.forEach(LabNode::start);
 

@@ -56,6 +56,7 @@ final class Node implements AutoCloseable {
                 identity,
                 transport,
                 maps,
+                config.membership().seeds(),
                 liveness,
                 meters,
                 config.memory().bytesFor(Share.CONSENSUS),

@@ -29,6 +29,7 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,6 +68,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Identity identity,
             Transport transport,
             MapCache maps,
+            List<Address> seeds,
             Liveness liveness,
             MeterRegistry metrics,
             long memoryBytes,
@@ -76,6 +78,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 identity,
                 transport,
                 maps,
+                seeds,
                 liveness,
                 metrics,
                 memoryBytes,
@@ -87,6 +90,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             Identity identity,
             Transport transport,
             MapCache maps,
+            List<Address> seeds,
             Liveness liveness,
             MeterRegistry metrics,
             long memoryBytes,
@@ -94,7 +98,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             BatchingPolicy batching)
             throws IOException {
         Map<GroupId, LocalReplica> running = new ConcurrentHashMap<>();
-        var witnesses = new Witnesses(identity, transport, maps, () -> Replicas.progressOf(running.values()));
+        var witnesses = new Witnesses(identity, transport, maps, seeds, () -> Replicas.progressOf(running.values()));
         var memory = new StateMemory(memoryBytes);
         var reserve = new DiskReserve(identity.stateDir(), diskReserveBytes);
         host = new ReplicaHost(
@@ -161,7 +165,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */
     public boolean isReady() {
-        return host.witnesses().isVouchedFor() || !host.witnesses().needsWitnesses();
+        return (host.witnesses().isCleared() && host.witnesses().isVouchedFor()) || !host.witnesses().needsWitnesses();
     }
 
     @Override

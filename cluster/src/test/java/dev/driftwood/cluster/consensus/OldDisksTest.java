@@ -36,7 +36,7 @@ class OldDisksTest {
             cluster.spreadShardsOverFourNodes();
             cluster.settle();
             cluster.node(0).append("saved");
-            cluster.close();
+            cluster.cutPower();
 
             for (int i = 0; i < 3; i++) {
                 cluster.node(i).start();
@@ -126,7 +126,7 @@ class OldDisksTest {
             witnesses.forEach(cluster::forget);
             node.append("second");
             cluster.runUntil(() -> successors.stream().allMatch(successor -> successor.hasWitnessed(node)));
-            cluster.close();
+            cluster.cutPower();
             FileTree.delete(node.folder);
             copy(copy, node.folder);
 
@@ -156,7 +156,7 @@ class OldDisksTest {
             Path copy = copy(node.folder, folder.resolve("copy"));
             cluster.runUntil(node.start().groups()::isReady);
             node.append("second");
-            cluster.close();
+            cluster.cutPower();
             FileTree.delete(node.folder);
             copy(copy, node.folder);
             FileTree.delete(emptied.folder);
@@ -188,7 +188,7 @@ class OldDisksTest {
             Node successor = cluster.startAnother();
             cluster.foundAnotherShard(node, emptied, successor);
             cluster.runUntil(() -> successor.hasWitnessed(node));
-            cluster.close();
+            cluster.cutPower();
             FileTree.delete(node.folder);
             copy(copy, node.folder);
             FileTree.delete(emptied.folder);
@@ -219,7 +219,7 @@ class OldDisksTest {
             var saved = new ArrayList<>(List.of("first"));
             node.append("first");
             cluster.runUntil(() -> Stream.of(node, peer).allMatch(cluster.node(3)::hasWitnessed));
-            cluster.close();
+            cluster.cutPower();
             Path copy = copy(node.folder, folder.resolve("copy"));
 
             node.start();
@@ -232,7 +232,7 @@ class OldDisksTest {
             } catch (GroupFailure _) {
                 // Only what was saved has to last.
             }
-            cluster.close();
+            cluster.cutPower();
             FileTree.delete(node.folder);
             copy(copy, node.folder);
             for (Node witness : absent) {
@@ -358,7 +358,7 @@ class OldDisksTest {
         }
     }
 
-    private static Path copy(Path from, Path to) throws IOException {
+    static Path copy(Path from, Path to) throws IOException {
         try (var files = Files.walk(from)) {
             for (Path file : files.toList()) {
                 Files.copy(file, to.resolve(from.relativize(file)));

@@ -9,6 +9,7 @@ import dev.driftwood.cluster.consensus.ratis.BatchingPolicy;
 import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.wire.Pulse;
 import dev.driftwood.cluster.consensus.wire.Rest;
+import dev.driftwood.cluster.identity.BootFile;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
@@ -166,6 +167,13 @@ final class TestCluster implements AutoCloseable {
         nodes.parallelStream().forEach(Node::stop);
     }
 
+    void cutPower() throws IOException {
+        close();
+        for (Node node : nodes) {
+            node.powerOff();
+        }
+    }
+
     void hearOf(Split split) {
         if (!splits.contains(split)) {
             splits.add(split);
@@ -197,6 +205,7 @@ final class TestCluster implements AutoCloseable {
         final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
         volatile boolean holdsItsFiles = true;
         volatile boolean isDeclaredLost;
+        volatile List<Address> seeds = List.of();
         private final String name;
         private final Function<Transport, BatchingPolicy> batching;
         private Address address;
@@ -225,12 +234,14 @@ final class TestCluster implements AutoCloseable {
                     identity,
                     transport,
                     maps,
+                    seeds,
                     new Liveness(transport, maps),
                     metrics,
                     MEMORY_BYTES,
                     0,
                     batching.apply(transport));
             address = transport.address();
+            BootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
             retired = false;
             identity.onRetirement(() -> retired = true);
             groups.register(new Lists());
@@ -250,6 +261,16 @@ final class TestCluster implements AutoCloseable {
                 life().transport.close();
                 life().groups.close();
             }
+        }
+
+        /** Stops it, and its machine forgets it. */
+        void powerOff() throws IOException {
+            stop();
+            Files.deleteIfExists(BootFile.pathOf(id().toString()));
+        }
+
+        Address address() {
+            return address;
         }
 
         NodeId id() {

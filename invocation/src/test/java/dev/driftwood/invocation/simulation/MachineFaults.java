@@ -22,6 +22,7 @@ final class MachineFaults {
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(8);
     private static final Duration OLDEST_COPY = Duration.ofSeconds(8);
+    private static final Duration A_FEW_ROUNDS = Duration.ofMillis(40);
 
     /** Told of a machine whose process stops or is cut off, and again when it is back. */
     interface Observer {
@@ -97,7 +98,7 @@ final class MachineFaults {
     private void takeAway(List<SimulatedMachine> chosen, Way way, Duration length) {
         List<SimulatedMachine> victims =
                 chosen.stream().filter(cluster::isReachable).toList();
-        cluster.noteFault(false);
+        cluster.noteFault();
         for (SimulatedMachine victim : victims) {
             switch (way) {
                 case KILL -> victim.stop(State.KILLED);
@@ -111,7 +112,7 @@ final class MachineFaults {
     }
 
     private void bringBack(SimulatedMachine machine, Way way) {
-        cluster.noteFault(true);
+        cluster.noteFault();
         switch (way) {
             case KILL, POWER_OFF -> machine.start();
             case PAUSE -> machine.resume();
@@ -177,9 +178,9 @@ final class MachineFaults {
         time.after(lastRounds, () -> {
             Disk copy = machine.copyDisk();
             machine.tick(true);
-            time.after(SimulatedCluster.TIME_TO_REPORT.plusMillis(1), () -> {
+            time.after(cluster.upTo(A_FEW_ROUNDS), () -> {
                 if (cluster.isReachable(machine)) {
-                    takeAway(List.of(machine), Way.KILL, cluster.upTo(OLDEST_COPY));
+                    takeAway(List.of(machine), withOrWithoutAReboot(), cluster.upTo(OLDEST_COPY));
                     machine.restore(copy);
                     takeAway(
                             others.stream().sorted(byKnowledge).skip(1).toList(),
@@ -191,10 +192,14 @@ final class MachineFaults {
     }
 
     private void restart(SimulatedMachine machine, Disk copy) {
-        takeAway(List.of(machine), Way.KILL, cluster.upTo(OLDEST_COPY));
+        takeAway(List.of(machine), withOrWithoutAReboot(), cluster.upTo(OLDEST_COPY));
         machine.restore(copy);
         takeAway(someOthers(machine, 2), Way.PAUSE, LONGEST_FAULT);
         takeAway(someOthers(machine, 2), Way.PAUSE, cluster.upTo(LONGEST_FAULT));
+    }
+
+    private Way withOrWithoutAReboot() {
+        return random.nextBoolean() ? Way.POWER_OFF : Way.KILL;
     }
 
     private List<SimulatedMachine> someOthers(SimulatedMachine machine, int oneIn) {

@@ -25,10 +25,11 @@ enum Sabotage {
     TAKE_WITNESSES_FROM_TWO_SHARDS,
     /** A witness cannot tell that a process started from before what it remembers. */
     LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE,
-    /** Any one witness clears a disk, though it may have missed the latest rounds. */
-    CLEAR_A_DISK_ON_ANY_ANSWER,
-    /** A witness that is left out of most rounds may still claim to have missed nothing. */
-    LET_STANDBYS_CLEAR_A_DISK,
+    /** A disk is cleared because nobody accuses it. */
+    TAKE_SILENCE_FOR_AN_ANSWER,
+    COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED,
+    /** What a machine remembers of its disk goes back in time with the disk. */
+    KEEP_THE_BOOT_RECORD_ON_THE_DISK,
     END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED,
     WRITE_BEFORE_LOOKING_FOR_THE_RECORD,
     APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,
@@ -45,8 +46,9 @@ enum Sabotage {
             case REPLACE_WITNESSES_WITH_ANY_NODE,
                     TAKE_WITNESSES_FROM_TWO_SHARDS,
                     LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE,
-                    CLEAR_A_DISK_ON_ANY_ANSWER,
-                    LET_STANDBYS_CLEAR_A_DISK -> EnumSet.of(Workload.FAILING_MACHINES);
+                    TAKE_SILENCE_FOR_AN_ANSWER,
+                    COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED,
+                    KEEP_THE_BOOT_RECORD_ON_THE_DISK -> EnumSet.of(Workload.FAILING_MACHINES);
             case END_THOUGH_THE_FINAL_WRITE_WAS_REFUSED,
                     WRITE_BEFORE_LOOKING_FOR_THE_RECORD,
                     APPLY_A_FINAL_WRITE_DESPITE_AN_INTENT,

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -32,9 +33,6 @@ import java.util.stream.Stream;
  * a group serves exactly while a majority of its voters can be reached, and the real witness logic lets them vote.
  */
 final class SimulatedCluster {
-    /** The longest that a report may take where nothing is slow: a busy interval, the delay for standbys, and the syncs. */
-    static final Duration TIME_TO_REPORT = Duration.ofMillis(400);
-
     /** After a fault that did cost a majority, calls that were lost in it must time out and be made again. */
     private static final Duration TIME_TO_RECOVER = Duration.ofSeconds(6);
 
@@ -48,19 +46,18 @@ final class SimulatedCluster {
     /** For each machine that is cut off, those that it can still talk to. */
     final Map<SimulatedMachine, List<SimulatedMachine>> cuts = new HashMap<>();
 
+    final Sabotage sabotage;
+
     private final Timeline time;
     private final Random random;
-    private final Sabotage sabotage;
     private final int racks;
     private final Map<NodeId, SimulatedMachine> byId = new HashMap<>();
     private final Map<ClusterMap, ClusterMap> falseMaps = new HashMap<>();
     private final Map<SimulatedMachine, Long> excusedAt = new HashMap<>();
-    private final Map<SimulatedMachine, Long> troubledAt = new HashMap<>();
     private ClusterMap map;
     private Set<NodeId> holders = Set.of();
     private long plannedEpoch = 1;
     private boolean hasHadFault;
-    private long lastSlowOrHealed;
 
     SimulatedCluster(Timeline time, Random random, Sabotage sabotage, int nodes, int racks) {
         this.time = time;
@@ -108,18 +105,14 @@ final class SimulatedCluster {
     }
 
     /** Call it just before a fault begins, and just before one ends. */
-    void noteFault(boolean isEnding) {
+    void noteFault() {
         hasHadFault = true;
-        lastSlowOrHealed = isEnding ? time.now() : lastSlowOrHealed;
         noteExcuses();
     }
 
     void tick(boolean isUnderLoad) {
         for (SimulatedMachine machine : machines) {
             machine.tick(isUnderLoad && random.nextInt(4) == 0);
-            if (machine.longestSync.compareTo(SimulatedMachine.USUAL_SYNC) > 0) {
-                lastSlowOrHealed = time.now();
-            }
             if (isConnected(machine)) {
                 time.after(upTo(LONGEST_GOSSIP), () -> machine.learn(map));
             }
@@ -130,23 +123,6 @@ final class SimulatedCluster {
         if (isServing(GroupId.MAP)) {
             reviseMap();
         }
-    }
-
-    /**
-     * Whether a restart is sure to hear of that promise. It is if every witness that is running could hear of it at once: no disk
-     * has lately been slow, and no call has been left hanging. It also is if fewer machines than a write quorum were in any
-     * trouble, because one that missed the node's last 4 s may prove its downtime, but cannot clear it alone.
-     */
-    boolean couldReportSince(SimulatedMachine machine, long promisedAt) {
-        noteExcuses();
-        long lately = promisedAt - TIME_TO_RECOVER.toNanos();
-        boolean isAllWell = cuts.isEmpty()
-                && machines.stream().noneMatch(other -> other.state == State.PAUSED)
-                && Math.max(lastSlowOrHealed, excusedAt.getOrDefault(machine, 0L)) < lately;
-        List<SimulatedMachine> troubled = machines.stream()
-                .filter(each -> troubledAt.getOrDefault(each, 0L) >= lately)
-                .toList();
-        return isAllWell || (!troubled.contains(machine) && troubled.size() < machine.writeQuorum());
     }
 
     void switchOff() {
@@ -179,7 +155,6 @@ final class SimulatedCluster {
 
     Testify tamperWith(Testify request) {
         return switch (sabotage) {
-            case LET_STANDBYS_CLEAR_A_DISK -> request.toBuilder().clearStandby().build();
             case LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE ->
                 request.toBuilder()
                         .setTestimony(request.getTestimony().toBuilder().clearProcess())
@@ -188,9 +163,11 @@ final class SimulatedCluster {
         };
     }
 
-    Recollection tamperWith(Recollection answer) {
-        return sabotage == Sabotage.CLEAR_A_DISK_ON_ANY_ANSWER
-                ? answer.toBuilder().setProvesDowntime(true).build()
+    Optional<Recollection> tamperWith(Optional<Recollection> answer, Address from) {
+        return sabotage == Sabotage.TAKE_SILENCE_FOR_AN_ANSWER && answer.isEmpty()
+                ? Optional.of(Recollection.newBuilder()
+                        .setNode(machineAt(from).id().toString())
+                        .build())
                 : answer;
     }
 
@@ -211,9 +188,6 @@ final class SimulatedCluster {
             inTouch.removeIf(holder -> !machine.expectations.counts(holder, time.now()));
             if ((isMajorityMissing || !isConnected(machine)) && inTouch.size() < holdersToKeepRunning()) {
                 excusedAt.put(machine, time.now());
-            }
-            if (!isReachable(machine) || machine.longestSync.compareTo(SimulatedMachine.USUAL_SYNC) > 0) {
-                troubledAt.put(machine, time.now());
             }
         }
     }

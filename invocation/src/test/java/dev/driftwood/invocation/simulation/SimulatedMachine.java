@@ -2,6 +2,7 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.cluster.consensus.wire.Ledger;
@@ -22,8 +23,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +45,13 @@ final class SimulatedMachine {
         RUNNING,
         /** Its messages wait for it. */
         PAUSED,
-        /** Its port is closed. */
+        /** Its port is closed, and the machine keeps its memory. */
         KILLED,
-        /** Nothing answers at its address. */
+        /** Nothing answers at its address, and the machine will have rebooted. */
         POWERED_OFF
     }
 
-    record Disk(Map<String, byte[]> files, int entries, ClusterMap map) {}
-
-    /** @param isReportDue whether nothing kept the witnesses from hearing of it promptly */
-    private record Promise(long at, boolean isReportDue) {}
+    record Disk(Map<String, byte[]> files, int entries, ClusterMap map, Optional<ByteString> bootFile) {}
 
     Member member;
     State state = State.KILLED;
@@ -60,12 +60,17 @@ final class SimulatedMachine {
 
     private final SimulatedCluster cluster;
     private final Timeline time;
-    private final List<Promise> promises = new ArrayList<>();
+    private int entries;
+
+    /** How many of its entries a leader may have counted. */
+    private int counted;
+
+    private Optional<ByteString> bootFile = Optional.empty();
     private Map<String, byte[]> files = new HashMap<>();
     private ClusterMap map;
     private boolean isNew = true;
     private boolean wasRestored;
-    private List<Promise> forgotten = List.of();
+    private boolean hasForgotten;
     private List<NodeId> knowBetter = List.of();
     private @Nullable NodeProcess process;
 
@@ -113,6 +118,8 @@ final class SimulatedMachine {
 
     /** Writes that have not been synced are lost. */
     void stop(State how) {
+        noteCounted();
+        bootFile = how == State.POWERED_OFF ? Optional.empty() : bootFile;
         state = how;
         knowBetter = List.of();
         process = null;
@@ -132,7 +139,7 @@ final class SimulatedMachine {
         }
     }
 
-    /** Acknowledges an entry if it may, and checks that a disk which has forgotten too much never gets that far. */
+    /** Acknowledges an entry if it may, and checks that a disk which has forgotten any never gets that far. */
     void tick(boolean hasEntry) {
         if (!mayVote()) {
             return;
@@ -141,29 +148,25 @@ final class SimulatedMachine {
                 && !protocol().confirmedWitnesses().isEmpty()) {
             Objects.requireNonNull(process).ticksInTouch++;
         }
-        if (!forgotten.isEmpty()) {
-            assertThat(Duration.ofNanos(
-                            forgotten.getLast().at() - forgotten.getFirst().at()))
-                    .as("old disks: %s votes, having forgotten what it promised for longer than a lease", id())
-                    .isLessThanOrEqualTo(WitnessProtocol.LEASE);
-            assertThat(forgotten)
-                    .as("old disks: %s votes, having forgotten a promise that it had the time to report", id())
-                    .noneMatch(Promise::isReportDue);
-            forgotten = List.of();
-        }
+        assertThat(hasForgotten)
+                .as("old disks: %s votes, having forgotten a promise", id())
+                .isFalse();
+        noteCounted();
         if (hasEntry) {
             acknowledge();
         }
     }
 
     Disk copyDisk() {
-        return new Disk(Map.copyOf(files), promises.size(), map);
+        return new Disk(Map.copyOf(files), entries, map, bootFile);
     }
 
     void restore(Disk copy) {
-        List<Promise> lost = promises.subList(copy.entries(), promises.size());
-        forgotten = List.copyOf(lost);
-        lost.clear();
+        hasForgotten = counted > copy.entries();
+        entries = copy.entries();
+        if (cluster.sabotage == Sabotage.KEEP_THE_BOOT_RECORD_ON_THE_DISK) {
+            bootFile = copy.bootFile();
+        }
         files = new HashMap<>(copy.files());
         map = copy.map();
         wasRestored = true;
@@ -177,10 +180,6 @@ final class SimulatedMachine {
 
     long counterKnownOf(SimulatedMachine subject) {
         return saved("witnessed/" + subject.id(), Testimony.parser()).getCounter();
-    }
-
-    int writeQuorum() {
-        return saved("ledger", Ledger.parser()).getCurrent().getWriteQuorum();
     }
 
     private <T> T saved(String file, Parser<T> parser) {
@@ -200,19 +199,24 @@ final class SimulatedMachine {
     }
 
     private void acknowledge() {
-        int index = promises.size();
-        var promise = new Promise(time.now(), false);
-        promises.add(promise);
-        protocol().reportSoon();
-        Objects.requireNonNull(process).schedule(SimulatedCluster.TIME_TO_REPORT, () -> {
-            if (cluster.couldReportSince(this, promise.at())) {
-                promises.set(index, new Promise(promise.at(), true));
-            }
-        });
+        NodeProcess running = Objects.requireNonNull(process);
+        entries++;
+        running.entriesByRound.put(protocol().promise(running.replicas().getFirst()), entries);
+        if (cluster.sabotage == Sabotage.COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED) {
+            counted = entries;
+        }
+    }
+
+    private void noteCounted() {
+        NavigableMap<Long, Integer> waiting = process == null ? new TreeMap<>() : process.entriesByRound;
+        while (!waiting.isEmpty() && protocol().isConfirmed(waiting.firstKey())) {
+            counted = Math.max(counted, waiting.pollFirstEntry().getValue());
+        }
     }
 
     private final class NodeProcess implements WitnessEnvironment {
         final List<Runnable> heldByPause = new ArrayList<>();
+        final NavigableMap<Long, Integer> entriesByRound = new TreeMap<>();
         private final Map<String, Long> syncedBy = new HashMap<>();
         final WitnessProtocol protocol = new WitnessProtocol(this);
         int ticksInTouch;
@@ -229,7 +233,7 @@ final class SimulatedMachine {
 
         @Override
         public List<Progress> replicas() {
-            int last = promises.size() - 1;
+            int last = entries - 1;
             return List.of(Progress.newBuilder()
                     .setAcknowledged(last)
                     .setCommitted(-1)
@@ -244,8 +248,10 @@ final class SimulatedMachine {
                     .isTrue();
             stop(State.KILLED);
             files = new HashMap<>();
-            promises.clear();
-            forgotten = List.of();
+            bootFile = Optional.empty();
+            entries = 0;
+            counted = 0;
+            hasForgotten = false;
             wasRestored = false;
             expectations = new WitnessExpectations();
             isNew = true;
@@ -294,19 +300,28 @@ final class SimulatedMachine {
             call(
                     to,
                     timeout,
-                    (witness, reply) -> reply.accept(
-                            Optional.of(cluster.tamperWith(witness.service().recall(asker, request)))),
-                    onReply);
+                    (witness, reply) -> witness.service().recall(asker, request, reply),
+                    (Optional<Recollection> reply) -> onReply.accept(cluster.tamperWith(reply, to)));
         }
 
         @Override
-        public void probePort(Address at, Duration timeout, Runnable onClosed) {
-            SimulatedMachine target = cluster.machineAt(at);
-            cluster.transmit(SimulatedMachine.this, target, () -> {
-                if (target.state == State.KILLED) {
-                    cluster.transmit(target, SimulatedMachine.this, () -> run(onClosed));
-                }
-            });
+        public List<Address> seeds() {
+            return List.of();
+        }
+
+        @Override
+        public int randomInt() {
+            return Long.hashCode(time.now());
+        }
+
+        @Override
+        public Optional<byte[]> readBootFile() {
+            return bootFile.map(ByteString::toByteArray);
+        }
+
+        @Override
+        public void writeBootFile(byte[] value) {
+            bootFile = Optional.of(ByteString.copyFrom(value));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.driftwood.lab.cluster;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.identity.BootFile;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.host.ByteSize;
@@ -11,6 +12,7 @@ import dev.driftwood.lab.host.HostProcess;
 import dev.driftwood.lab.host.PageCache;
 import dev.driftwood.lab.host.Tool;
 import dev.driftwood.lab.network.Racks;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,6 +175,21 @@ public final class LabNode {
     /** SIGKILL. Returns once the process is gone. */
     public void kill() {
         signal(HostProcess::kill);
+    }
+
+    /** SIGKILL, and its machine forgets all that it had in memory. What was written but not synced stays. */
+    public void powerOff() {
+        kill();
+        Path members = dataDir().resolve("members");
+        if (Files.isDirectory(members)) {
+            try (var folders = Files.list(members)) {
+                for (Path member : folders.toList()) {
+                    Files.deleteIfExists(BootFile.pathOf(member.getFileName().toString()));
+                }
+            } catch (IOException e) {
+                throw new LabException("cannot clear the memory of " + name() + ": " + e, e);
+            }
+        }
     }
 
     /** SIGTERM, and SIGKILL if that is ignored. Returns once the process is gone. */

@@ -180,6 +180,12 @@ public final class LocalCluster implements AutoCloseable {
         folder.change(() -> Parallel.forEach(processes(), HostProcess::kill));
     }
 
+    /** Like {@link #killAll}, and every machine reboots. */
+    public void powerOffAll() {
+        killAll();
+        nodes().forEach(LabNode::powerOff);
+    }
+
     /** Adds a cut to those in force. Needs root. */
     public void cut(Cut cut) {
         Rights.requireOverNetwork("cutting the network");
@@ -234,7 +240,7 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         boolean interrupted = Thread.interrupted();
         if (folder.holdsLab()) {
-            killAll();
+            powerOffAll();
             down();
         }
         if (janitor != null) {

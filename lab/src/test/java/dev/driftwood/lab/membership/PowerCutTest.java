@@ -33,7 +33,7 @@ class PowerCutTest {
         try (var writers = new Writers(cluster)) {
             for (int cut = 0; cut < 2; cut++) {
                 writers.awaitMore(60);
-                cluster.killAll();
+                cluster.powerOffAll();
                 cluster.start();
             }
             writers.awaitMore(20);
@@ -45,7 +45,7 @@ class PowerCutTest {
                 .isEqualTo(before);
     }
 
-    /** The others have left the two out of their witnesses by the time that the power fails. */
+    /** The others have marked the two as absent witnesses by the time that the power fails. */
     @Test
     void nodesStartAndServeWhileTheMapHasNoMajority() {
         var story = new MapOutage();
@@ -56,6 +56,16 @@ class PowerCutTest {
                 .until(() -> story.back.stream().allMatch(LabNode::isRunning));
 
         story.cutPower();
+
+        story.assertThatTheOthersServe();
+    }
+
+    @Test
+    void ifOnlyTheProcessesWereKilledAnyMajorityStartsByItself() {
+        var story = new MapOutage();
+
+        story.cluster.killAll();
+        story.back.forEach(LabNode::start);
 
         story.assertThatTheOthersServe();
     }
@@ -99,7 +109,7 @@ class PowerCutTest {
             client = back.getFirst().client();
             object = IntStream.range(0, 1000)
                     .mapToObj(i -> "photos/" + i)
-                    .filter(name -> !client.replicas(name).nodes().containsAll(names))
+                    .filter(name -> client.replicas(name).nodes().stream().filter(names::contains).count() == 1)
                     .findFirst()
                     .orElseThrow();
             Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("photos"));
@@ -107,7 +117,7 @@ class PowerCutTest {
         }
 
         void cutPower() {
-            cluster.killAll();
+            cluster.powerOffAll();
             back.forEach(LabNode::start);
         }
 

@@ -28,7 +28,7 @@ class BareMajorityTest {
     private static final String KEY = "box/key";
 
     @Test
-    void whicheverTwoNodesAreUpServeAsLongAsOneOfThemSawTheOtherGo() {
+    void whicheverTwoNodesAreUpServeAsLongAsTheirMachinesHaveNotRebooted() {
         LocalCluster cluster = start();
         LabNode survivor = cluster.node("s0");
         LabNode first = cluster.node("s1");
@@ -46,12 +46,18 @@ class BareMajorityTest {
         first.kill();
         second.start();
         assertThat(read(second)).isEqualTo("without the second");
+
+        cluster.killAll();
+        first.start();
+        second.start();
+        assertThat(read(first)).isEqualTo("without the second");
+        write(first, "without the survivor");
     }
 
     @Test
     void afterAPowerCutThatOneOfThreeDoesNotSurviveTheOthersSayWhatTheyNeed() throws IOException {
         LocalCluster cluster = start();
-        cluster.killAll();
+        cluster.powerOffAll();
         List<LabNode> survivors = cluster.nodes().subList(0, 2);
         survivors.forEach(LabNode::start);
 

@@ -25,6 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A and B save a write while C is away. B comes back without it, A is paused, and C returns. B and C are now a majority
@@ -36,7 +38,7 @@ class OldDiskTest {
     static final ClusterFixture LAB = new ClusterFixture();
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final Duration AGE_OF_THE_COPY = Duration.ofSeconds(5);
+    private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(5);
     /** Long enough for B and C to elect a leader and answer, if they were going to. */
     private static final Duration LIMBO = Duration.ofSeconds(7);
 
@@ -54,14 +56,19 @@ class OldDiskTest {
     }
 
     /** Here the only witnesses are A and C, and C has been away since before the copy. */
-    @Test
-    void norDoesACopyFromFiveSecondsBeforeTheWrite() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesACopyFromJustBeforeTheWrite(boolean reboots) {
         var story = new Story(ClusterSpec.of(3, 0));
         story.c.kill();
         Path copy = story.copyOfBAtOneInstant();
-        letPass(AGE_OF_THE_COPY);
         story.saveTheWrite();
-        story.bReturnsWith(() -> story.b.restoreData(copy));
+        story.bReturnsWith(() -> {
+            if (reboots) {
+                story.b.powerOff();
+            }
+            story.b.restoreData(copy);
+        });
         story.checkTheEnding();
     }
 
@@ -70,11 +77,11 @@ class OldDiskTest {
     void norWhenCWasOnlyPaused() {
         var story = new Story(ClusterSpec.of(3, 0));
         story.c.pause();
-        letPass(AGE_OF_THE_COPY);
+        letPass(LONGER_THAN_A_LEASE);
         Path copy = story.copyOfBAtOneInstant();
-        letPass(AGE_OF_THE_COPY);
         story.saveTheWrite();
         story.bReturnsWith(() -> {
+            story.b.powerOff();
             story.b.restoreData(copy);
             story.c.resume();
         });
@@ -88,9 +95,9 @@ class OldDiskTest {
         story.c.kill();
         story.cluster.cut(Cut.isolate(story.b.name()).butKeep(story.a.name()));
         Path copy = story.copyOfBAtOneInstant();
-        letPass(AGE_OF_THE_COPY);
         story.saveTheWrite();
         story.bReturnsWith(() -> {
+            story.b.powerOff();
             story.b.restoreData(copy);
             story.cluster.heal();
         });
@@ -111,7 +118,6 @@ class OldDiskTest {
         Path copy = story.b.copyData();
         copied.set(true);
         load.join();
-        letPass(AGE_OF_THE_COPY);
         story.saveTheWrite();
         story.bReturnsWith(() -> story.b.restoreData(copy));
         story.checkTheEnding();

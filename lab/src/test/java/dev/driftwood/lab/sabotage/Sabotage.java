@@ -101,6 +101,11 @@ public final class Sabotage {
                 List.of(
                         replace(CONSENSUS + "witness/RollbackCheck", "lossShownBy", Sabotage::returnEmpty),
                         replace(CONSENSUS + "witness/RollbackCheck", "suffice", Sabotage::returnTrue),
+                        replace(CONSENSUS + "witness/NodeEnvironment", "readBootFile", Sabotage::returnEmpty),
+                        replace(
+                                CONSENSUS + "witness/WitnessService",
+                                "isOutdated",
+                                code -> code.iconst_0().ireturn()),
                         replace(
                                 CONSENSUS + "wire/Witnessed",
                                 "getIsOldCopy",

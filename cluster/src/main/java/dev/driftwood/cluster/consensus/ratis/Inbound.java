@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.ratis;
 
 import dev.driftwood.cluster.consensus.wire.Envelope;
+import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
@@ -158,6 +159,10 @@ final class Inbound {
         if (hasEntries && host.reserve().isExhausted()) {
             throw new Refused("the disk is full");
         }
+        if (request.getLeaderTerm() < standing.lastDoubtfulTerm()) {
+            throw new Refused("this replica may have voted in a later term");
+        }
+        var promise = new AtomicReference<Optional<Progress>>(Optional.empty());
         AppendEntriesReplyProto reply = alone(() -> {
             AppendEntriesReplyProto appended = appends.deliver(request);
             segments.syncCut();
@@ -165,16 +170,20 @@ final class Inbound {
                 // Its leader may now leave it alone for a while, and an election would cost more than it has.
                 Hush.restartElectionTimer(division, Cadence.STARVED_INTERVAL.multipliedBy(2));
             }
-            if (hasEntries && appended.getResult() == AppendResult.SUCCESS) {
-                standing.acknowledge(request.getLeaderTerm(), appended.getMatchIndex());
+            if (appended.getResult() == AppendResult.SUCCESS) {
+                // A heartbeat's reply acknowledges earlier entries too.
+                long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+                promise.set(standing.acknowledge(
+                        request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous));
             }
             return appended;
         });
         if (hasEntries) {
             nextAppend.getAndSet(new CompletableFuture<>()).complete(null);
         }
-        // Last of all, in case the process was paused meanwhile. A heartbeat's reply acknowledges earlier entries too.
-        if (!host.witnesses().awaitVouchedFor()) {
+        if (reply.getResult() == AppendResult.SUCCESS
+                ? !standing.awaitWitnessed(Objects.requireNonNull(promise.get()))
+                : !host.witnesses().awaitVouchedFor()) {
             throw new Refused("no witnesses vouch for this disk");
         }
         return reply;
@@ -182,7 +191,8 @@ final class Inbound {
 
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws Refused {
         LogPosition candidate = RatisTerms.position(request.getCandidateLastEntry());
-        if (!standing.maySupport(candidate)) {
+        if (!standing.maySupport(candidate)
+                || (!request.getPreVote() && request.getCandidateTerm() <= standing.lastDoubtfulTerm())) {
             throw new Refused("this replica may not vote for that candidate yet");
         }
         RequestVoteReplyProto reply = alone(() -> {
@@ -195,7 +205,8 @@ final class Inbound {
             wakeFor(RaftPeerId.valueOf(admitted.getServerRequest().getRequestorId()));
             return server.requestVote(admitted);
         });
-        if (!standing.maySupport(candidate)) {
+        boolean isVote = !request.getPreVote() && reply.getServerReply().getSuccess();
+        if (isVote && !standing.awaitVoteWitnessed(request.getCandidateTerm())) {
             throw new Refused("no witnesses vouch for this disk");
         }
         // Ratis distrusts a voter with an empty log, which witnesses do better. And only the map retires a replica.
@@ -240,7 +251,7 @@ final class Inbound {
     private <T> T alone(Step<T> step) throws Refused {
         gate.lock();
         try {
-            if (shut || !host.witnesses().isCleared() || !division.getInfo().isAlive()) {
+            if (shut || !standing.isCleared() || !division.getInfo().isAlive()) {
                 throw new Refused("this replica is not running");
             }
             standing.checkAllIsSaved();

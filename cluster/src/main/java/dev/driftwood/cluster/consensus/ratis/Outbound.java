@@ -98,7 +98,10 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         if (spared) {
             throw new Undelivered(node + " has a full disk");
         }
-        if (!host.witnesses().awaitVouchedFor()) {
+        // The leader's own log is the rest of the majority.
+        long counted = reply.getResult() == AppendResult.SUCCESS ? reach : -1;
+        if (reply.getResult() != AppendResult.NOT_LEADER
+                && !standing().awaitWitnessed(standing().acknowledge(request.getLeaderTerm(), counted))) {
             throw new Undelivered("no witnesses vouch for this disk, so it must not count towards a majority");
         }
         if (reply.getResult() == AppendResult.SUCCESS) {
@@ -116,6 +119,10 @@ final class Outbound implements RaftServerRpc, ServerFactory {
             throw new Undelivered("this replica may not stand yet");
         }
         NodeId voter = recipient(request.getServerRequest());
+        long term = request.getCandidateTerm();
+        if (!request.getPreVote() && (term <= own.lastDoubtfulTerm() || !own.awaitVoteWitnessed(term))) {
+            throw new Undelivered("this replica's vote for itself does not count yet");
+        }
         return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request)));
     }
 
@@ -156,7 +163,7 @@ final class Outbound implements RaftServerRpc, ServerFactory {
 
     private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message) throws IOException {
         Standing own = standing();
-        if (!host.witnesses().isCleared()) {
+        if (!own.isCleared()) {
             throw new Undelivered("this disk has not been cleared");
         }
         try {

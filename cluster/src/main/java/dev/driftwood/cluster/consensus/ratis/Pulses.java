@@ -99,6 +99,6 @@ public final class Pulses {
     }
 
     private static boolean isFit(ReplicaHost host) {
-        return host.witnesses().isCleared() && host.witnesses().isVouchedFor();
+        return host.witnesses().isVouchedFor();
     }
 }

@@ -132,6 +132,16 @@ public final class Raft implements AutoCloseable {
         return info.getCurrentTerm();
     }
 
+    /** The latest term that it has been in, or may have been in without knowing. */
+    public long latestPossibleTerm() {
+        return Math.max(term(), standing.lastDoubtfulTerm());
+    }
+
+    /** Whether all that it has committed may count, which a sole voter has no peer's reply to wait for. */
+    public boolean awaitCommitsWitnessed(long term) {
+        return standing.awaitWitnessed(standing.acknowledge(term, division.getRaftLog().getLastCommittedIndex()));
+    }
+
     public Optional<NodeId> leader() {
         RaftPeerId peer = info.getLeaderId();
         if (peer == null) {
@@ -147,6 +157,15 @@ public final class Raft implements AutoCloseable {
 
     public Progress progress() {
         return standing.progress();
+    }
+
+    /** The same with its voters, if it can speak for all that it ever promised. */
+    public Progress progressAsPeer() {
+        Progress.Builder progress = progress().toBuilder();
+        if (hasCaughtUp()) {
+            electorates().forEach(voters -> voters.forEach(voter -> progress.addVoters(voter.toString())));
+        }
+        return progress.build();
     }
 
     /** Whether it holds all that its {@link Predecessor} promised. */

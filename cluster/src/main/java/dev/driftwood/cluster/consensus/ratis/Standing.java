@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
@@ -9,13 +10,19 @@ import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
+import java.time.Duration;
+import java.util.Optional;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
 final class Standing {
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FIRST_FLUSH_POLL = Duration.ofNanos(100_000);
+
     private final ReplicaHost host;
     private final RaftServer.Division division;
     private final State state;
@@ -44,9 +51,19 @@ final class Standing {
 
     /** Whether it may vote for a candidate, itself included, whose log ends there. */
     boolean maySupport(LogPosition candidate) {
-        return predecessor.allows(candidate, state.applied().getIndex())
+        return host.witnesses().isCleared(folder.group())
+                && predecessor.allows(candidate, state.applied().getIndex())
                 && host.witnesses().maySupport(folder.group(), candidate)
                 && host.witnesses().awaitVouchedFor();
+    }
+
+    boolean isCleared() {
+        return host.witnesses().isCleared(folder.group());
+    }
+
+    /** The last term in which it may have voted without knowing it. It votes only in later ones, and follows no earlier leader. */
+    long lastDoubtfulTerm() {
+        return host.witnesses().lastDoubtfulTerm(folder.group());
     }
 
     /** Whether it has discarded a damaged state, and has yet to be sent another. */
@@ -75,14 +92,48 @@ final class Standing {
         return Candidacy.guard(division, new Configurations(division, state));
     }
 
-    /** Notes that it is about to tell the leader of {@code term} that it has synced the entries up to {@code index}. */
-    void acknowledge(long term, long index) {
-        var position = new LogPosition(term, index);
-        // A late copy of an earlier append takes nothing back.
-        if (acknowledged.isBefore(position)) {
-            acknowledged = position;
+    /**
+     * Notes that its entries up to {@code index} are about to count towards a majority in {@code term}, once they are synced.
+     *
+     * @return what must be {@linkplain #awaitWitnessed witnessed} first. Empty if it has left that term
+     */
+    Optional<Progress> acknowledge(long term, long index) {
+        RaftLog entries = division.getRaftLog();
+        Deadline deadline = Deadline.after(FLUSH_TIMEOUT);
+        Duration poll = FIRST_FLUSH_POLL;
+        try {
+            // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they arrive.
+            while (Math.max(entries.getFlushIndex(), state.applied().getIndex()) < index) {
+                if (!deadline.pause(poll)) {
+                    return Optional.empty();
+                }
+                poll = poll.plus(poll.dividedBy(2));
+            }
+            TermIndex entry = index < 0 ? null : entries.getTermIndex(index);
+            Progress.Builder promise = progress().toBuilder();
+            if (promise.getTerm() != term || division.getInfo().getCurrentTerm() != term) {
+                return Optional.empty();
+            }
+            // A late copy of an earlier append takes nothing back.
+            acknowledged = acknowledged.orLater(new LogPosition(term, index));
+            promise.setAcknowledged(index);
+            if (entry != null) {
+                promise.setHeldTerm(entry.getTerm()).setHeldIndex(index);
+            }
+            return Optional.of(promise.build());
+        } catch (IllegalStateException _) {
+            return Optional.empty();
         }
-        host.witnesses().reportSoon();
+    }
+
+    boolean awaitWitnessed(Optional<Progress> promise) {
+        return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get());
+    }
+
+    /** Whether its vote in {@code term} may count now. */
+    boolean awaitVoteWitnessed(long term) {
+        Progress promise = progress();
+        return promise.getTerm() == term && promise.getVoted() && awaitWitnessed(Optional.of(promise));
     }
 
     Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {
@@ -93,6 +144,7 @@ final class Standing {
                 .setBody(RatisTerms.bytes(message))
                 .setProgress(progress())
                 .setCounter(host.witnesses().counter())
+                .setGeneration(host.witnesses().generation())
                 .setDisk(host.reserve().level())
                 .setLacksState(lacksState())
                 .setApplied(applied.getIndex())
@@ -100,7 +152,10 @@ final class Standing {
                 .build();
     }
 
-    void receivedFrom(NodeId peer, Envelope envelope) {
+    void receivedFrom(NodeId peer, Envelope envelope) throws Refused {
+        if (host.witnesses().isOutdated(peer, envelope.getGeneration())) {
+            throw new Refused("another copy of the disk of " + peer + " has been started");
+        }
         host.witnesses().peers().add(peer, envelope.getCounter(), envelope.getProgress());
     }
 

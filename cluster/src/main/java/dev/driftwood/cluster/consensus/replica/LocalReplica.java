@@ -198,16 +198,27 @@ public final class LocalReplica implements Replica {
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
         long start = System.nanoTime();
-        return raft.leadership().commit(batch).thenApply(results -> {
-            host.witnesses().reportSoon();
+        long term = raft.term();
+        CompletableFuture<List<Reply>> committed = raft.leadership().commit(batch);
+        if (state.context().roster().voters().size() == 1) {
+            committed = committed.thenComposeAsync(results -> onceWitnessed(term, results), Thread::startVirtualThread);
+        }
+        return committed.thenApply(results -> {
             commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
             batches.record(batch.getCommandsCount());
             return results;
         });
     }
 
+    private CompletableFuture<List<Reply>> onceWitnessed(long term, List<Reply> results) {
+        return raft.awaitCommitsWitnessed(term)
+                ? CompletableFuture.completedFuture(results)
+                : CompletableFuture.failedFuture(
+                        new OutcomeUnknown("the leader of " + group() + " cannot reach its witnesses"));
+    }
+
     private void tell(Consumer<Replica> listener) {
-        if (constructed && host.witnesses().isCleared()) {
+        if (constructed && host.witnesses().isCleared(group())) {
             listener.accept(this);
         }
     }

@@ -37,7 +37,7 @@ public record PeerService(
                 .serve(
                         ReadBarrier.TERM,
                         (request, _) -> Barrier.newBuilder()
-                                .setTerm(replica(request.getGroup()).term())
+                                .setTerm(replica(request.getGroup()).raft().latestPossibleTerm())
                                 .build());
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));

@@ -86,7 +86,7 @@ final class ReadBarrier {
             return confirmedCommit(Map.of(), deadline).filter(commit -> raft.awaitApplied(commit.index(), deadline));
         }
         try {
-            var request = BarrierRequest.newBuilder().setGroup(group.value()).setTerm(raft.term());
+            var request = BarrierRequest.newBuilder().setGroup(group.value()).setTerm(raft.latestPossibleTerm());
             Barrier barrier = host.transport().call(leader.get(), RPC, request.build(), deadline);
             var commit = new LogPosition(barrier.getTerm(), barrier.getIndex());
             return catchUp(leader.get(), commit, deadline.atMost(CATCH_UP_TIMEOUT))

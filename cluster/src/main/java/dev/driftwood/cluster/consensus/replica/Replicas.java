@@ -77,16 +77,18 @@ public final class Replicas implements AutoCloseable {
     }
 
     public static List<Progress> progressOf(Collection<LocalReplica> replicas) {
-        return replicas.stream().map(replica -> replica.raft().progress()).toList();
+        return replicas.stream().map(replica -> replica.raft().progressAsPeer()).toList();
     }
 
-    /** Empty until the disk has been cleared, so that nobody reads from an old copy. */
+    /** Empty until the replica has been cleared, so that nobody reads from an old copy. */
     public Optional<LocalReplica> get(GroupId group) {
-        return host.witnesses().isCleared() ? Optional.ofNullable(running.get(group)) : Optional.empty();
+        return host.witnesses().isCleared(group) ? Optional.ofNullable(running.get(group)) : Optional.empty();
     }
 
     public List<LocalReplica> all() {
-        return host.witnesses().isCleared() ? List.copyOf(running.values()) : List.of();
+        return running.values().stream()
+                .filter(replica -> host.witnesses().isCleared(replica.group()))
+                .toList();
     }
 
     /** Opens what is on the disk, and returns how far each group had got here, removed ones included. It may be repeated if it fails. */
@@ -269,6 +271,7 @@ public final class Replicas implements AutoCloseable {
             close(replica);
             replica.folder()
                     .remove(last.toBuilder()
+                            .clearVoters()
                             .setCommitted(proof.getIndex())
                             .setLastIndex(Math.max(last.getLastIndex(), proof.getIndex()))
                             .build());
@@ -295,6 +298,7 @@ public final class Replicas implements AutoCloseable {
     private boolean mayCreate(GroupId group) {
         return !closed
                 && !running.containsKey(group)
+                && host.witnesses().isCleared()
                 && host.witnesses().isVouchedFor()
                 && nextOpening.hasPassed()
                 && !(reopening.containsKey(group)
@@ -349,7 +353,7 @@ public final class Replicas implements AutoCloseable {
 
     /** A replica's progress, allowing for the entries that an earlier one promised and then rightly deleted. */
     private static Progress extent(LocalReplica replica) throws IOException {
-        Progress progress = replica.raft().progress();
+        Progress progress = replica.raft().progressAsPeer();
         long deleted = replica.folder().past().map(Progress::getLastIndex).orElse(-1L);
         return progress.toBuilder()
                 .setLastIndex(Math.max(progress.getLastIndex(), deleted))

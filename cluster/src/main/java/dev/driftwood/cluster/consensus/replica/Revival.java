@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,8 +108,9 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
         Set<NodeId> gone = request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
         host.witnesses().giveUpOn(gone);
-        deadline.await(host.witnesses()::isVouchedFor);
-        if (!host.witnesses().isVouchedFor()) {
+        BooleanSupplier isReady = () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
+        deadline.await(isReady);
+        if (!isReady.getAsBoolean()) {
             throw new CallFailed.Refused("no witnesses vouch for this disk");
         }
         var revived = new HashSet<GroupId>();

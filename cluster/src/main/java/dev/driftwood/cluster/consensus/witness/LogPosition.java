@@ -10,6 +10,15 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         return new LogPosition(replica.getLastTerm(), replica.getLastIndex());
     }
 
+    /** The furthest entry that the replica has ever counted towards a majority. */
+    static LogPosition heldBy(Progress replica) {
+        return replica.getHeldTerm() == 0 ? NONE : new LogPosition(replica.getHeldTerm(), replica.getHeldIndex());
+    }
+
+    public LogPosition orLater(LogPosition other) {
+        return isBefore(other) ? other : this;
+    }
+
     public boolean isBefore(LogPosition other) {
         return compareTo(other) < 0;
     }

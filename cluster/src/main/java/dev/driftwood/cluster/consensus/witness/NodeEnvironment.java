@@ -10,6 +10,7 @@ import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.consensus.wire.Testify;
 import dev.driftwood.cluster.consensus.wire.Witnessed;
+import dev.driftwood.cluster.identity.BootFile;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
@@ -22,6 +23,7 @@ import dev.driftwood.cluster.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,10 +42,15 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     private static final Rpc<RecallRequest, Recollection> RECALL =
             Rpc.of("witness.recall", Lane.CONSENSUS, RecallRequest.parser(), Recollection.parser());
 
+    private static final int GAP_OVER_LAG = 12;
+    private static final Duration LONGEST_GAP = Duration.ofMillis(15);
+
     private final Identity identity;
     private final Transport transport;
     private final MapCache maps;
+    private final List<Address> seeds;
     private final Supplier<List<Progress>> replicas;
+    private final BootFile bootFile;
     private final Map<String, Register> registers = new ConcurrentHashMap<>();
 
     /** Shared by whatever runs the protocol's code, so that closing can wait for its writes. */
@@ -51,15 +58,22 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
 
     private volatile boolean isOpen = true;
 
-    NodeEnvironment(Identity identity, Transport transport, MapCache maps, Supplier<List<Progress>> replicas)
+    NodeEnvironment(Identity identity, Transport transport, MapCache maps, List<Address> seeds, Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
         this.transport = transport;
         this.maps = maps;
+        this.seeds = seeds;
         this.replicas = replicas;
+        this.bootFile = new BootFile(identity.id());
         Files.createDirectories(identity.stateDir().resolve(WitnessService.FOLDER));
         SealedFile.syncFolder(identity.stateDir());
-        identity.onRetirement(() -> isOpen = false);
+        identity.onRetirement(() -> {
+            isOpen = false;
+            synchronized (bootFile) {
+                bootFile.delete();
+            }
+        });
     }
 
     void serve(WitnessService service) {
@@ -70,7 +84,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
         transport.serve(
                 RECALL,
                 (request, caller) -> answer(
-                        reply -> reply.accept(Optional.of(service.recall(caller.node(), request))), caller.deadline()));
+                        reply -> service.recall(caller.node(), request, reply), caller.deadline()));
     }
 
     boolean isOpen() {
@@ -115,6 +129,12 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     }
 
     @Override
+    public Duration gapBetweenRounds() {
+        Duration gap = transport.lag().recent().multipliedBy(GAP_OVER_LAG);
+        return gap.compareTo(LONGEST_GAP) < 0 ? gap : LONGEST_GAP;
+    }
+
+    @Override
     public long nanoTime() {
         return System.nanoTime();
     }
@@ -141,12 +161,27 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     }
 
     @Override
-    public void probePort(Address at, Duration timeout, Runnable onClosed) {
-        Thread.startVirtualThread(() -> {
-            if (transport.isPortClosed(at, Deadline.after(timeout))) {
-                callBack(onClosed);
-            }
-        });
+    public List<Address> seeds() {
+        return seeds.stream().filter(seed -> !seed.equals(transport.address())).toList();
+    }
+
+    @Override
+    public int randomInt() {
+        return new SecureRandom().nextInt();
+    }
+
+    @Override
+    public Optional<byte[]> readBootFile() {
+        synchronized (bootFile) {
+            return bootFile.read();
+        }
+    }
+
+    @Override
+    public void writeBootFile(byte[] value) {
+        synchronized (bootFile) {
+            bootFile.replace(value);
+        }
     }
 
     @Override
@@ -202,7 +237,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
             Thread.currentThread().interrupt();
         }
         return reply.getNow(Optional.empty())
-                .orElseThrow(() -> new CallFailed.Refused("this node is closing, or cannot reach that witness"));
+                .orElseThrow(() -> new CallFailed.Refused("this node is closing, has an old disk, or cannot reach that witness"));
     }
 
     private void callBack(Runnable task) {

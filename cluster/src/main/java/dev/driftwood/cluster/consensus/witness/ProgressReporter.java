@@ -10,11 +10,15 @@ import dev.driftwood.cluster.identity.NodeId;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,80 +26,127 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the rounds in which a disk tells its witnesses how far it has got, and holds the lease that they earn. A round
- * does not wait for the answers to the one before it. Thread-safe, and its lock is never held across a write.
+ * Runs the rounds in which a disk tells its witnesses what it has promised, and holds the lease that they earn. A round
+ * begins as soon as a promise needs one and the last is confirmed, so promises that are made meanwhile share it. About once
+ * a second a round also raises the counter in the ledger. Thread-safe, and its lock is never held across a write.
  */
 final class ProgressReporter {
     static final String LEDGER_FILE = "ledger";
 
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BUSY_INTERVAL = Duration.ofMillis(200);
-    private static final Duration STANDBY_DELAY = Duration.ofMillis(100);
+    private static final Duration OVERDUE_AFTER = Duration.ofMillis(100);
 
     /** While its rounds are on time, a disk never has less than this left of its lease. */
     private static final Duration USUAL_LEASE_LEFT =
             WitnessProtocol.LEASE.minus(IDLE_INTERVAL).minus(BUSY_INTERVAL);
 
     private final WitnessEnvironment node;
+    private final BootRecord boot;
     private final Supplier<Set<NodeId>> goneForGood;
     private final BooleanSupplier isNeeded;
     private final RoundSender sender;
     private final Deque<Round> unconfirmed = new ArrayDeque<>();
+    private final Map<Integer, Promise> promises = new TreeMap<>();
 
     /** The fields that are the same in every testimony of this process. */
     private final Testimony template;
 
-    /** What is on the disk, and so may be shown to others. */
+    /** These two are on the disk, and so may be shown to others. */
     private volatile long syncedCounter;
 
+    private volatile long generation;
+
+    private volatile long lastRound;
+    private volatile long confirmedRound;
+    private volatile CompletableFuture<Void> nextConfirmation = new CompletableFuture<>();
     private volatile long leaseEnd;
     private volatile boolean hasNews;
 
-    /** What the next round will write to the disk. */
+    /** What the next round that writes the ledger will write. */
     private WitnessConfiguration configuration;
 
+    private WitnessConfiguration syncedConfiguration;
     private @Nullable WitnessSelector selector;
     private @Nullable Announcement latest;
     private boolean isStarted;
-    private boolean isSyncing;
-    private long lastRoundAt;
-    private @Nullable Long nextRoundAt;
+    private boolean isCleared;
+    private boolean isPreparing;
+    private boolean isWatchingForOverdue;
+    private long wantedRound;
+    private long announcedAt;
+    private long lastLedgerAt;
+    private @Nullable Long nextLedgerAt;
 
-    /** @param answered the last counter that each witness had confirmed when the round began */
-    private record Round(long counter, long beganAt, WitnessConfiguration configuration, Map<NodeId, Long> answered) {}
+    private record Round(long number, long beganAt, WitnessConfiguration configuration) {}
+
+    /** @param round the first that tells of it */
+    private record Promise(Progress progress, long round) {}
 
     ProgressReporter(
             WitnessEnvironment node,
+            Ledger saved,
+            BootRecord boot,
             PeerProgressCache peers,
             Supplier<Set<NodeId>> goneForGood,
             BooleanSupplier isNeeded) {
         this.node = node;
+        this.boot = boot;
         this.goneForGood = goneForGood;
         this.isNeeded = isNeeded;
         this.sender = new RoundSender(node, peers, this::onReply);
-        try {
-            Ledger saved = Ledger.parseFrom(node.read(LEDGER_FILE).orElse(new byte[0]));
-            syncedCounter = saved.getCounter();
-            configuration = WitnessConfiguration.decode(saved);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
+        syncedCounter = saved.getCounter();
+        generation = saved.getGeneration();
+        configuration = WitnessConfiguration.decode(saved);
+        syncedConfiguration = configuration;
         template = Testimony.newBuilder()
                 .setSubject(node.self().toString())
                 .setProcess(node.nanoTime())
                 .setStartedFrom(syncedCounter)
                 .build();
         leaseEnd = node.nanoTime();
-        lastRoundAt = leaseEnd - IDLE_INTERVAL.toNanos();
+        lastLedgerAt = leaseEnd - IDLE_INTERVAL.toNanos();
     }
 
-    synchronized void start() {
+    static Ledger readLedger(WitnessEnvironment node) {
+        try {
+            return Ledger.parseFrom(node.read(LEDGER_FILE).orElse(new byte[0]));
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Call it before any round. Two copies of a disk get different generations, and both are later than their own last. */
+    void beginGeneration(Runnable onSynced) {
+        long next = (((generation >> Integer.SIZE) + 1) << Integer.SIZE) | Integer.toUnsignedLong(node.randomInt());
+        node.sync(LEDGER_FILE, ledger(next, syncedCounter).toByteArray(), () -> {
+            generation = next;
+            onSynced.run();
+        });
+    }
+
+    /**
+     * Starts the rounds of a disk that has not been cleared as a whole. Its counter and its witnesses stay as they were
+     * found, since those who have yet to answer must judge it by them.
+     */
+    synchronized void startUncleared() {
         isStarted = true;
-        scheduleRound();
+        scheduleLedgerRound();
+    }
+
+    /** @param earlier what earlier processes promised, which this one carries on */
+    synchronized void start(Collection<Progress> earlier) {
+        earlier.forEach(this::promise);
+        isCleared = true;
+        startUncleared();
     }
 
     long counter() {
         return syncedCounter;
+    }
+
+    long generation() {
+        return generation;
     }
 
     synchronized WitnessQuorum witnesses() {
@@ -103,9 +154,25 @@ final class ProgressReporter {
     }
 
     synchronized List<NodeId> confirmedWitnesses() {
-        return configuration.outgoing().isEmpty()
-                ? List.copyOf(configuration.current().members())
-                : List.of();
+        return configuration.outgoing().isEmpty() ? configuration.current().present() : List.of();
+    }
+
+    /** Returns the round that must be confirmed before anybody may rely on it. */
+    synchronized long promise(Progress synced) {
+        Promise known = promises.getOrDefault(synced.getGroup(), new Promise(Promises.none(synced.getGroup()), 0));
+        long round = Promises.goesBeyond(synced, known.progress()) ? lastRound + 1 : known.round();
+        promises.put(synced.getGroup(), new Promise(Promises.strongest(known.progress(), synced), round));
+        wantedRound = Math.max(wantedRound, round);
+        beginWantedRound();
+        return round;
+    }
+
+    long confirmedRound() {
+        return confirmedRound;
+    }
+
+    CompletableFuture<Void> nextConfirmation() {
+        return nextConfirmation;
     }
 
     boolean isVouchedFor() {
@@ -125,7 +192,7 @@ final class ProgressReporter {
     void reportSoon() {
         if (!hasNews) {
             hasNews = true;
-            scheduleRound();
+            scheduleLedgerRound();
         }
     }
 
@@ -133,11 +200,30 @@ final class ProgressReporter {
     synchronized void abandonWitnesses() {
         configuration = configuration.abandoned();
         unconfirmed.clear();
-        scheduleRound();
+        scheduleLedgerRound();
     }
 
-    private synchronized void scheduleRound() {
-        if (!isStarted || isSyncing) {
+    private synchronized Ledger ledger(long ofGeneration, long counter) {
+        return configuration.encode(ofGeneration, counter);
+    }
+
+    /** A round that only carries promises needs no write here, since each promise is on the disk already. */
+    private void beginWantedRound() {
+        boolean isFree = unconfirmed.isEmpty() || isLatestOverdue();
+        if (wantedRound > lastRound && lastRound > 0 && isFree && !isPreparing && !isLedgerRoundDue()) {
+            isPreparing = true;
+            var round = new Round(lastRound + 1, node.nanoTime(), syncedConfiguration);
+            long wait = announcedAt + node.gapBetweenRounds().toNanos() - round.beganAt();
+            node.schedule(Duration.ofNanos(Math.max(0, wait)), () -> announce(round));
+        }
+    }
+
+    private boolean isLedgerRoundDue() {
+        return nextLedgerAt != null && nextLedgerAt - node.nanoTime() <= 0;
+    }
+
+    private synchronized void scheduleLedgerRound() {
+        if (!isStarted || isPreparing) {
             return;
         }
         long now = node.nanoTime();
@@ -145,30 +231,61 @@ final class ProgressReporter {
         long wait = (hasNews || isLeaseShort) && isNeeded.getAsBoolean()
                 ? 0
                 : node.untilNextMultipleOf(IDLE_INTERVAL).toNanos();
-        long due = now + Math.max(wait, lastRoundAt + BUSY_INTERVAL.toNanos() - now);
-        if (nextRoundAt == null || due - nextRoundAt < 0) {
-            nextRoundAt = due;
-            node.schedule(Duration.ofNanos(due - now), () -> beginRound(due).ifPresent(this::syncAndAnnounce));
+        long due = now + Math.max(wait, lastLedgerAt + BUSY_INTERVAL.toNanos() - now);
+        if (nextLedgerAt == null || due - nextLedgerAt < 0) {
+            nextLedgerAt = due;
+            node.schedule(Duration.ofNanos(due - now), () -> runLedgerRound(due));
         }
     }
 
-    /** Empty if an earlier timer has taken this one's place, or there is nobody to report to. */
-    private synchronized Optional<Round> beginRound(long due) {
-        if (nextRoundAt == null || nextRoundAt != due) {
-            return Optional.empty();
+    private void runLedgerRound(long due) {
+        Round round;
+        boolean writesLedger;
+        synchronized (this) {
+            if (nextLedgerAt == null || nextLedgerAt != due) {
+                return;
+            }
+            nextLedgerAt = null;
+            if (isPreparing) {
+                // The round that is being announced schedules this one again.
+                hasNews = true;
+                return;
+            }
+            lastLedgerAt = node.nanoTime();
+            if (!node.map().isFounded() || !isNeeded.getAsBoolean()) {
+                scheduleLedgerRound();
+                return;
+            }
+            isPreparing = true;
+            hasNews = false;
+            writesLedger = isCleared;
+            if (writesLedger) {
+                reconsiderWitnesses();
+            }
+            round = new Round(lastRound + 1, lastLedgerAt, configuration);
         }
-        nextRoundAt = null;
-        lastRoundAt = node.nanoTime();
-        if (!node.map().isFounded() || !isNeeded.getAsBoolean()) {
-            scheduleRound();
-            return Optional.empty();
+        if (!writesLedger) {
+            announce(round);
+            return;
         }
-        isSyncing = true;
-        reconsiderWitnesses();
-        return Optional.of(new Round(syncedCounter + 1, lastRoundAt, configuration, sender.confirmedCounters()));
+        forgetGroupsThatHaveLeft(node.replicas());
+        long counter = syncedCounter + 1;
+        node.sync(LEDGER_FILE, round.configuration().encode(generation, counter).toByteArray(), () -> {
+            syncedCounter = counter;
+            announce(round);
+        });
     }
 
-    /** A candidate becomes a witness once it answers, and remains one until it has been absent for long. */
+    /** From this round on, the counter shows up any copy that still has their replicas. */
+    private synchronized void forgetGroupsThatHaveLeft(List<Progress> running) {
+        var kept = new HashSet<Integer>();
+        running.forEach(replica -> kept.add(replica.getGroup()));
+        node.map().groupsOn(node.self()).forEach(group -> kept.add(group.id().value()));
+        promises.entrySet()
+                .removeIf(each -> !kept.contains(each.getKey()) && each.getValue().round() <= confirmedRound);
+    }
+
+    /** A candidate is present once it answers, and remains so until it has been silent for long. */
     private void reconsiderWitnesses() {
         if (selector == null || selector.epoch() != node.map().epoch()) {
             selector = new WitnessSelector(node.self(), node.map());
@@ -180,7 +297,7 @@ final class ProgressReporter {
         // With no lease, a change would only add to the witnesses that must answer.
         if (isVouchedFor() || configuration.current().isEmpty()) {
             Stream<NodeId> absent = selector.candidates().stream()
-                    .filter(each -> isWitness(each) ? sender.link(each).isAbsent(node.nanoTime()) : !isAnswering(each));
+                    .filter(each -> isPresent(each) ? sender.link(each).isAbsent(node.nanoTime()) : !isAnswering(each));
             WitnessQuorum next = selector.without(
                     Stream.concat(absent, goneForGood.get().stream()).collect(Collectors.toSet()));
             configuration = configuration.switchedTo(next, this::isAnswering);
@@ -188,38 +305,65 @@ final class ProgressReporter {
         sender.forgetAllBut(configuration.audience(node.map()).keySet());
     }
 
-    private void syncAndAnnounce(Round round) {
-        node.sync(LEDGER_FILE, round.configuration().encode(round.counter()).toByteArray(), () -> {
-            syncedCounter = round.counter();
-            hasNews = false;
-            announce(round, node.replicas());
-        });
+    private void announce(Round round) {
+        Testimony testimony = testify(round);
+        if (testimony.getIsComplete()) {
+            boot.noteRound(testimony);
+        }
+        send(round, testimony);
     }
 
-    private synchronized void announce(Round round, List<Progress> replicas) {
-        isSyncing = false;
-        boolean isForAll =
-                !unconfirmed.isEmpty() || !round.configuration().outgoing().isEmpty();
-        if (!isForAll) {
-            node.schedule(STANDBY_DELAY, () -> tellStandbysUnlessConfirmed(round));
-        }
-        Testimony testimony = template.toBuilder()
-                .setCounter(round.counter())
-                .addAllReplicas(replicas)
-                .build();
-        latest = new Announcement(testimony, round.configuration(), round.answered(), isForAll);
+    /** Any promise that is made after this needs the next round. */
+    private synchronized Testimony testify(Round round) {
+        lastRound = round.number();
+        Testimony.Builder testimony = template.toBuilder()
+                .setRound(lastRound)
+                .setGeneration(generation)
+                .setCounter(syncedCounter)
+                .setIsComplete(syncedCounter > template.getStartedFrom());
+        promises.values().forEach(promise -> testimony.addReplicas(promise.progress()));
+        return testimony.build();
+    }
+
+    private synchronized void send(Round round, Testimony testimony) {
+        isPreparing = false;
+        syncedConfiguration = round.configuration();
+        boolean isForAll = !unconfirmed.isEmpty()
+                || !round.configuration().outgoing().isEmpty();
+        latest = new Announcement(
+                testimony,
+                round.configuration(),
+                sender.primariesOf(round.configuration().current()),
+                isForAll);
         unconfirmed.removeIf(old -> round.beganAt() - old.beganAt() > WitnessProtocol.LEASE.toNanos());
         unconfirmed.addLast(round);
-        extendLease();
+        announcedAt = node.nanoTime();
         sendLatest();
-        scheduleRound();
+        extendLease();
+        watchForOverdue(OVERDUE_AFTER);
+        scheduleLedgerRound();
     }
 
-    private synchronized void tellStandbysUnlessConfirmed(Round round) {
-        if (latest != null
-                && (unconfirmed.contains(round) || !sender.hasReachedAllWhoCouldProveDowntime(round.counter()))) {
+    private boolean isLatestOverdue() {
+        return node.nanoTime() - announcedAt >= OVERDUE_AFTER.toNanos();
+    }
+
+    /** One timer serves for all the rounds that are confirmed while it runs. */
+    private void watchForOverdue(Duration delay) {
+        if (!isWatchingForOverdue && !unconfirmed.isEmpty()) {
+            isWatchingForOverdue = true;
+            node.schedule(delay, this::tellStandbysIfOverdue);
+        }
+    }
+
+    private synchronized void tellStandbysIfOverdue() {
+        isWatchingForOverdue = false;
+        if (latest != null && !unconfirmed.isEmpty() && isLatestOverdue()) {
             latest = latest.forAll();
             sendLatest();
+            beginWantedRound();
+        } else {
+            watchForOverdue(OVERDUE_AFTER.minusNanos(node.nanoTime() - announcedAt));
         }
     }
 
@@ -240,48 +384,55 @@ final class ProgressReporter {
     private void extendLease() {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
-                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.counter(), goneForGood.get())) {
+                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), goneForGood.get())) {
                 leaseEnd = round.beganAt() + WitnessProtocol.LEASE.toNanos();
                 configuration = configuration.afterConfirmationOf(round.configuration());
-                unconfirmed.removeIf(each -> each.counter() <= round.counter());
+                syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
+                unconfirmed.removeIf(each -> each.number() <= round.number());
+                confirmedRound = round.number();
+                CompletableFuture<Void> waiting = nextConfirmation;
+                nextConfirmation = new CompletableFuture<>();
+                waiting.complete(null);
+                beginWantedRound();
                 return;
             }
         }
     }
 
-    private void onReply(NodeId witness, WitnessLink.Route route, long counter, Optional<Witnessed> reply) {
-        if (reply.isPresent() && (reply.get().getIsOldCopy() || reply.get().getCounter() > syncedCounter)) {
-            node.retire("it went back in time. %s remembers counter %d"
-                    .formatted(witness, reply.get().getCounter()));
+    private void onReply(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> reply) {
+        if (reply.filter(this::showsOldCopy).isPresent()) {
+            node.retire("it went back in time, or another copy of it has been started. %s remembers counter %d"
+                    .formatted(witness, reply.orElseThrow().getCounter()));
         } else {
             // Another member may have taken the witness's address.
-            finish(
-                    witness,
-                    route,
-                    counter,
-                    reply.filter(answer -> answer.getWitness().equals(witness.toString())));
+            finish(witness, route, round, reply.filter(answer -> answer.getWitness().equals(witness.toString())));
         }
     }
 
-    private synchronized void finish(
-            NodeId witness, WitnessLink.Route route, long counter, Optional<Witnessed> answer) {
+    /** A witness is ahead of a running process if the machine was resumed from a snapshot of its memory. */
+    private boolean showsOldCopy(Witnessed answer) {
+        return answer.getIsOldCopy() || answer.getCounter() > syncedCounter || answer.getRound() > lastRound;
+    }
+
+    private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {
         boolean wasAnswering = isAnswering(witness);
-        route.finish(answer.isPresent());
+        route.finish(answer.isPresent(), node.nanoTime());
         if (answer.isPresent()) {
-            sender.link(witness).noteConfirmation(counter, node.nanoTime());
+            sender.link(witness).noteConfirmation(round, node.nanoTime());
             sender.link(witness).isStarved = answer.get().getStarved();
             extendLease();
-            if (!wasAnswering && !isWitness(witness)) {
+            if (!wasAnswering && !isPresent(witness)) {
                 reportSoon();
             }
         }
-        if (latest != null && (answer.isEmpty() || counter < latest.testimony().getCounter())) {
+        if (!unconfirmed.isEmpty() && (answer.isEmpty() || round < lastRound)) {
             sendLatest();
         }
     }
 
-    private boolean isWitness(NodeId candidate) {
-        return configuration.current().members().contains(candidate);
+    private boolean isPresent(NodeId candidate) {
+        return configuration.current().members().contains(candidate)
+                && !configuration.current().absent().contains(candidate);
     }
 
     private boolean isAnswering(NodeId witness) {
@@ -290,6 +441,6 @@ final class ProgressReporter {
 
     private boolean isReachable(NodeId witness) {
         WitnessLink link = sender.link(witness);
-        return link.direct.isWorking(node.nanoTime()) || link.confirmed >= syncedCounter - 1;
+        return link.direct.isWorking(node.nanoTime()) || link.confirmed >= Math.max(1, lastRound - 1);
     }
 }

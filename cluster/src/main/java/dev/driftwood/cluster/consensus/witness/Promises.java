@@ -1,6 +1,10 @@
 package dev.driftwood.cluster.consensus.witness;
 
 import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.map.GroupId;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
 
 /** Compares what a replica's files hold with what it once promised. */
 public final class Promises {
@@ -26,5 +30,43 @@ public final class Promises {
         }
         return found.getTerm() == promised.getTerm()
                 && (found.getLastIndex() < promised.getAcknowledged() || (promised.getVoted() && !found.getVoted()));
+    }
+
+    /** All that two reports of one replica promise, whichever came first. */
+    static Progress strongest(Progress one, Progress other) {
+        long term = Math.max(one.getTerm(), other.getTerm());
+        Progress first = one.getTerm() == term ? one : other;
+        Progress second = other.getTerm() == term ? other : one;
+        LogPosition held = LogPosition.heldBy(one).orLater(LogPosition.heldBy(other));
+        return Progress.newBuilder()
+                .setGroup(one.getGroup())
+                .setTerm(term)
+                .setVoted(first.getVoted() || second.getVoted())
+                .setAcknowledged(Math.max(first.getAcknowledged(), second.getAcknowledged()))
+                .setCommitted(Math.max(one.getCommitted(), other.getCommitted()))
+                .setHeldTerm(held.term())
+                .setHeldIndex(Math.max(0, held.index()))
+                .build();
+    }
+
+    /** Whether the one promises something that the other does not. What is committed was promised before. */
+    static boolean goesBeyond(Progress one, Progress other) {
+        if (one.getTerm() > other.getTerm() || LogPosition.heldBy(other).isBefore(LogPosition.heldBy(one))) {
+            return true;
+        }
+        return one.getTerm() == other.getTerm()
+                && (one.getAcknowledged() > other.getAcknowledged() || (one.getVoted() && !other.getVoted()));
+    }
+
+    /** Describes one of the promises that the replicas which were found have broken. */
+    static Optional<String> firstBroken(Collection<Progress> promises, Map<Integer, Progress> found) {
+        return promises.stream()
+                .filter(each -> isBroken(each, found.getOrDefault(each.getGroup(), none(each.getGroup()))))
+                .findFirst()
+                .map(each -> "%s at term %d and entry %d"
+                        .formatted(
+                                GroupId.of(each.getGroup()),
+                                each.getTerm(),
+                                Math.max(each.getAcknowledged(), each.getCommitted())));
     }
 }

@@ -5,12 +5,12 @@ import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.Address;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,13 +28,15 @@ import java.util.stream.Collectors;
  * the member that gave it, and not for the address that was called. A reply from the same name with a new disk means that
  * the witness has lost its disk, which is treated as if the map had declared it lost.
  *
- * <p>A {@link DowntimeProof} stands in for a read quorum only if a whole write quorum has answered. The witness that gives
- * it may have missed the disk's last seconds, but the others were then told in its place. The disk could not earn a lease
- * with fewer anyway.
+ * <p>While too few witnesses answer, a replica is cleared by itself once all the other voters of its group have. Whatever
+ * it helped to commit is in one of their logs, and whoever it voted for is in that term or a later one. So it has nothing
+ * to fear from its own memory if it supports no candidate whose log is shorter than theirs, and keeps out of their terms.
+ * If the voters changed meanwhile, one of their logs says so, and the voters that it names must answer too.
  *
  * <p>A disk that names no witnesses may be a copy from before it chose any, and one whose witnesses are lost may be a copy
  * from before it chose others. Both also ask the witnesses that they would choose now. The map that those are chosen from
- * must be as new as the answerers' maps, since the disk's own is as old as the disk.
+ * must be as new as the answerers' maps, since the disk's own is as old as the disk. If that map has nobody
+ * else in it, the disk may be from before the cluster grew, and every seed must answer.
  */
 final class RollbackCheck {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -44,27 +46,39 @@ final class RollbackCheck {
 
     sealed interface Verdict {}
 
-    /** @param peersLogs for each group, the longest log that a peer has */
-    record Cleared(Map<Integer, LogPosition> peersLogs) implements Verdict {}
+    /** @param promised all that the disk is known to have promised */
+    record Cleared(List<Progress> promised) implements Verdict {}
 
     record Old(String evidence) implements Verdict {}
 
-    record Undecided(List<NodeId> silent) implements Verdict {}
+    /** @param clearedByPeers the groups whose replicas may go on all the same */
+    record Undecided(List<NodeId> silent, Map<Integer, Floor> clearedByPeers) implements Verdict {}
+
+    /** A replica may have acknowledged entries up to {@code log}, and voted in terms up to {@code term}, without knowing. */
+    record Floor(LogPosition log, long term) {
+        static final Floor NONE = new Floor(LogPosition.NONE, -1);
+    }
 
     private final WitnessEnvironment node;
     private final long counter;
     private final WitnessQuorum named;
     private final Map<Integer, Progress> found = new HashMap<>();
-    private final long listeningSince;
+
+    /** These replicas have gone on since, so what was found says nothing about what others remember of them. */
+    private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
+
+    private final long generation;
+    private final boolean mayBeClearedByPeers;
     private final Set<NodeId> replaced = ConcurrentHashMap.newKeySet();
 
     /** The counter, witnesses and replicas are as they were found on the disk. */
     RollbackCheck(
-            WitnessEnvironment node, long counter, WitnessQuorum named, List<Progress> replicas, long listeningSince) {
+            WitnessEnvironment node, long counter, long generation, WitnessQuorum named, List<Progress> replicas, boolean isKnownOld) {
         this.node = node;
         this.counter = counter;
         this.named = named;
-        this.listeningSince = listeningSince;
+        this.generation = generation;
+        this.mayBeClearedByPeers = !isKnownOld && !named.isEmpty();
         replicas.forEach(replica -> found.put(replica.getGroup(), replica));
     }
 
@@ -82,9 +96,12 @@ final class RollbackCheck {
                 .forEach(peer -> map.member(peer).ifPresent(member -> asked.put(peer, member.address())));
         quorums.forEach(quorum ->
                 quorum.members().forEach(witness -> asked.put(witness, quorum.addressOf(witness, map))));
+        if (quorums.stream().allMatch(WitnessQuorum::isEmpty)) {
+            node.seeds().forEach(seed -> asked.put(placeholderFor(seed), seed));
+        }
         var request = RecallRequest.newBuilder()
                 .addAllGroups(found.keySet())
-                .setWaitingNanos(node.nanoTime() - listeningSince)
+                .setGeneration(generation)
                 .build();
         var inquiry = new Inquiry(quorums, map, asked.size(), onVerdict);
         asked.forEach(
@@ -92,6 +109,11 @@ final class RollbackCheck {
         if (asked.isEmpty()) {
             inquiry.conclude();
         }
+    }
+
+    /** Nobody knows which member listens at a seed's address until it answers. */
+    private NodeId placeholderFor(Address seed) {
+        return new NodeId("seed-" + (node.seeds().indexOf(seed) + 1), 0);
     }
 
     /** Collects the answers to one round of questions, and gives exactly one verdict. */
@@ -115,7 +137,7 @@ final class RollbackCheck {
             reply.ifPresent(answer -> answers.put(called, answer));
             if (--outstanding == 0) {
                 conclude();
-            } else if (!awaitsStragglers && suffice(answers.values(), quorums, map)) {
+            } else if (!awaitsStragglers && suffice(answers, quorums, map)) {
                 awaitsStragglers = true;
                 node.schedule(STRAGGLERS_WAIT, this::conclude);
             }
@@ -136,27 +158,38 @@ final class RollbackCheck {
                 return new Old("its disk is an old copy. " + answer.getKey() + " remembers " + loss.get());
             }
         }
-        if (suffice(answers.values(), quorums, map)) {
-            return new Cleared(longestLogs(answers.values()));
+        if (suffice(answers, quorums, map)) {
+            return new Cleared(answers.values().stream()
+                    .flatMap(answer -> answer.getPromisedList().stream())
+                    .toList());
         }
         answers.forEach(this::noteIfReplaced);
         var silent = new TreeSet<NodeId>();
         quorums.forEach(quorum -> silent.addAll(quorum.members()));
         silent.removeAll(answerers(answers.values()));
-        return new Undecided(List.copyOf(silent));
+        silent.addAll(silentSeeds(answers, quorums));
+        if (mayBeClearedByPeers) {
+            found.forEach((group, own) ->
+                    floorFromPeers(own, answers.values()).ifPresent(floor -> clearedByPeers.putIfAbsent(group, floor)));
+        }
+        return new Undecided(List.copyOf(silent), Map.copyOf(clearedByPeers));
     }
 
-    private boolean suffice(Collection<Recollection> answers, List<WitnessQuorum> quorums, ClusterMap map) {
+    private List<NodeId> silentSeeds(Map<NodeId, Recollection> answers, List<WitnessQuorum> quorums) {
+        return quorums.stream().allMatch(WitnessQuorum::isEmpty)
+                ? node.seeds().stream()
+                        .map(this::placeholderFor)
+                        .filter(seed -> !answers.containsKey(seed))
+                        .toList()
+                : List.of();
+    }
+
+    private boolean suffice(Map<NodeId, Recollection> byCalled, List<WitnessQuorum> quorums, ClusterMap map) {
+        Collection<Recollection> answers = byCalled.values();
         Set<NodeId> answered = answerers(answers);
-        // A former witness may not know that it is no longer told of rounds.
-        boolean hasProof = answers.stream()
-                .anyMatch(answer ->
-                        answer.getProvesDowntime() && named.members().contains(NodeId.parse(answer.getNode())));
-        if (hasProof && named.isWriteQuorum(answered::contains, Set.of())) {
-            return true;
-        }
         boolean knowsSuccessors = answers.stream().allMatch(answer -> answer.getEpoch() <= map.epoch());
         return quorums.stream().allMatch(quorum -> quorum.isReadQuorum(answered, map))
+                && silentSeeds(byCalled, quorums).isEmpty()
                 && (knowsSuccessors || !named.isDepleted(map))
                 && (replaced.isEmpty() || quorums.stream().anyMatch(quorum -> quorum.count(answered::contains) > 0));
     }
@@ -176,24 +209,30 @@ final class RollbackCheck {
         if (recollection.getCounter() > counter) {
             return Optional.of("counter " + recollection.getCounter() + ", and the disk has " + counter);
         }
-        return recollection.getPromisedList().stream()
-                .filter(promised -> Promises.isBroken(
-                        promised, found.getOrDefault(promised.getGroup(), Promises.none(promised.getGroup()))))
-                .findFirst()
-                .map(promised -> "%s at term %d and entry %d"
-                        .formatted(
-                                GroupId.of(promised.getGroup()),
-                                promised.getTerm(),
-                                Math.max(promised.getAcknowledged(), promised.getCommitted())));
+        if (recollection.getGeneration() > generation) {
+            return Optional.of("that another copy of it has been started");
+        }
+        return Promises.firstBroken(
+                recollection.getPromisedList().stream()
+                        .filter(promise -> !clearedByPeers.containsKey(promise.getGroup()))
+                        .toList(),
+                found);
     }
 
-    private static Map<Integer, LogPosition> longestLogs(Collection<Recollection> answers) {
-        var longest = new HashMap<Integer, LogPosition>();
+    private Optional<Floor> floorFromPeers(Progress own, Collection<Recollection> answers) {
+        var voters = new HashSet<>(own.getVotersList());
+        var heard = new HashSet<>(Set.of(node.self().toString()));
+        Floor floor = Floor.NONE;
         for (Recollection answer : answers) {
             for (Progress peer : answer.getOwnList()) {
-                longest.merge(peer.getGroup(), LogPosition.endOf(peer), (a, b) -> a.isBefore(b) ? b : a);
+                if (peer.getGroup() == own.getGroup() && peer.getVotersCount() > 0) {
+                    heard.add(answer.getNode());
+                    voters.addAll(peer.getVotersList());
+                    floor = new Floor(
+                            floor.log().orLater(LogPosition.endOf(peer)), Math.max(floor.term(), peer.getTerm()));
+                }
             }
         }
-        return longest;
+        return own.getVotersCount() > 1 && heard.containsAll(voters) ? Optional.of(floor) : Optional.empty();
     }
 }

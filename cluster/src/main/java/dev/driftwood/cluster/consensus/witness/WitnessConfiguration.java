@@ -9,8 +9,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A disk's witnesses, and how they change. New witnesses become <em>current</em>, and those before them <em>outgoing</em>,
@@ -25,9 +23,9 @@ record WitnessConfiguration(WitnessQuorum current, WitnessQuorum outgoing, List<
                 WitnessQuorum.decode(ledger.getCurrent()), WitnessQuorum.decode(ledger.getOutgoing()), List.of());
     }
 
-    Ledger encode(long counter) {
+    Ledger encode(long generation, long counter) {
         return Ledger.newBuilder()
-                .setCounter(counter)
+                .setGeneration(generation).setCounter(counter)
                 .setCurrent(current.encode())
                 .setOutgoing(outgoing.encode())
                 .build();
@@ -43,21 +41,9 @@ record WitnessConfiguration(WitnessQuorum current, WitnessQuorum outgoing, List<
         return audience;
     }
 
-    /** The witnesses that are told of every round. They are all of them, unless so many are well. */
-    Set<NodeId> primaries(int wanted, Predicate<NodeId> isWell) {
-        if (current.count(isWell) < wanted) {
-            return current.members();
-        }
-        return Stream.concat(candidates.stream(), current.members().stream())
-                .filter(isWell.and(current.members()::contains))
-                .distinct()
-                .limit(wanted)
-                .collect(Collectors.toSet());
-    }
-
     /** A disk may go without witnesses only if there are none to be had. */
     boolean isWriteQuorum(Predicate<NodeId> wasTold, Set<NodeId> goneForGood) {
-        return (!current.isEmpty() || candidates.isEmpty())
+        return (!current.isEmpty() || goneForGood.containsAll(candidates))
                 && current.isWriteQuorum(wasTold, goneForGood)
                 && outgoing.isWriteQuorum(wasTold, goneForGood);
     }

@@ -33,6 +33,11 @@ public interface WitnessEnvironment {
     /** Whether this node gets so little CPU that others should put it on standby if they can. */
     boolean isStarved();
 
+    /** The least time between two rounds. A node that is short of CPU lets more promises share each. */
+    default Duration gapBetweenRounds() {
+        return Duration.ZERO;
+    }
+
     long nanoTime();
 
     void schedule(Duration delay, Runnable task);
@@ -43,8 +48,15 @@ public interface WitnessEnvironment {
     /** The reply is empty if the call failed or timed out. */
     void recall(Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply);
 
-    /** Calls back only if the machine answers that nothing listens there. */
-    void probePort(Address at, Duration timeout, Runnable onClosed);
+    /** The addresses that this node's settings give for finding its cluster. */
+    List<Address> seeds();
+
+    int randomInt();
+
+    /** What was last given to {@link #writeBootFile}, unless the machine has rebooted since. */
+    Optional<byte[]> readBootFile();
+
+    void writeBootFile(byte[] value);
 
     /** The value that was last synced under this name. */
     Optional<byte[]> read(String file);

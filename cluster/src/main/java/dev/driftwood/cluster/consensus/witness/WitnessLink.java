@@ -10,7 +10,7 @@ final class WitnessLink {
     /** A call that takes longer than this may have been dropped, so another route is tried meanwhile. */
     static final Duration SLOW_AFTER = Duration.ofMillis(800);
 
-    /** A witness that has failed for this long is left out, if that can be done. A shorter outage holds no restart up for long. */
+    /** A witness that has failed for this long is marked as absent, if that can be done. A shorter outage holds no restart up for long. */
     static final Duration ABSENT_AFTER = Duration.ofSeconds(30);
 
     /** A standby is sent the first round after this time, or after {@link #SLOW_AFTER} while it is not answering. */
@@ -19,39 +19,44 @@ final class WitnessLink {
     final Route direct = new Route();
     final Route relayed = new Route();
 
-    /** The last counter that the witness has confirmed. */
+    /** The last round that the witness has confirmed. */
     long confirmed;
 
     /** Whether its last answer said that it is starved of CPU. It still counts, but is put on standby. */
     boolean isStarved;
 
-    private long answeredAt;
     private long absenceCountsFrom;
-    private long lastToldAsPrimary;
 
     /** One way to reach the witness. */
     static final class Route {
-        private long sentCounter;
+        private long sentRound;
         private long sentAt;
-        private long confirmedCounter;
+        private long confirmedRound;
+        private long lastDelay;
         private boolean isBusy;
         private boolean isFailing;
 
         /** Returns whether to send that round now. If so, {@link #finish} must follow. */
-        boolean begin(long counter, long now) {
-            if (isBusy || counter <= sentCounter) {
+        boolean begin(long round, long now) {
+            if (isBusy || round <= sentRound) {
                 return false;
             }
             isBusy = true;
-            sentCounter = counter;
+            sentRound = round;
             sentAt = now;
             return true;
         }
 
-        void finish(boolean wasConfirmed) {
-            confirmedCounter = wasConfirmed ? sentCounter : confirmedCounter;
+        void finish(boolean wasConfirmed, long now) {
+            confirmedRound = wasConfirmed ? sentRound : confirmedRound;
+            lastDelay = now - sentAt;
             isBusy = false;
             isFailing = !wasConfirmed;
+        }
+
+        /** How long the last call took, or the present one has taken if that is longer. */
+        long delay(long now) {
+            return isBusy ? Math.max(lastDelay, now - sentAt) : lastDelay;
         }
 
         boolean isIdleAndSound() {
@@ -63,19 +68,12 @@ final class WitnessLink {
         }
     }
 
-    /** The node may have been a primary witness of this disk's last process. */
     WitnessLink(long now) {
-        answeredAt = now;
         absenceCountsFrom = now;
     }
 
-    void noteToldAsPrimary(long counter) {
-        lastToldAsPrimary = Math.max(lastToldAsPrimary, counter);
-    }
-
-    void noteConfirmation(long counter, long now) {
-        confirmed = Math.max(confirmed, counter);
-        answeredAt = now;
+    void noteConfirmation(long round, long now) {
+        confirmed = Math.max(confirmed, round);
         absenceCountsFrom = now;
     }
 
@@ -88,14 +86,9 @@ final class WitnessLink {
         return direct.isFailing && now - absenceCountsFrom >= ABSENT_AFTER.toNanos();
     }
 
-    /** Whether it could give a {@link DowntimeProof} if this process ended now. It cannot once it knows that it is on standby. */
-    boolean couldProveDowntime(long now) {
-        return confirmed <= lastToldAsPrimary && now - answeredAt <= WitnessProtocol.LEASE.toNanos();
-    }
-
     boolean isDueAsStandby(long now) {
         Duration interval = isAnswering(now) ? STANDBY_INTERVAL : SLOW_AFTER;
-        return couldProveDowntime(now) || now - direct.sentAt >= interval.toNanos();
+        return now - direct.sentAt >= interval.toNanos();
     }
 
     boolean isAnswering(long now) {
@@ -105,8 +98,8 @@ final class WitnessLink {
     /** The relay is used only while it is needed, so its last answer counts only until a later round goes without it. */
     boolean isAnsweringByEitherRoute(long now) {
         return isAnswering(now)
-                || (relayed.confirmedCounter > 0
-                        && relayed.confirmedCounter >= direct.sentCounter
+                || (relayed.confirmedRound > 0
+                        && relayed.confirmedRound >= direct.sentRound
                         && relayed.isWorking(now));
     }
 }

@@ -1,15 +1,22 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.Testimony;
+import dev.driftwood.cluster.consensus.witness.RollbackCheck.Floor;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Role;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,30 +26,27 @@ import org.jspecify.annotations.Nullable;
  * rolled back has forgotten both.
  *
  * <ol>
- *   <li>About once a second, and soon after any acknowledgement, the disk syncs a higher counter. It then tells its
- *       witnesses the counter and what each replica has synced. That is a <em>round</em>. Once a write quorum of the
- *       witnesses has synced it too, the disk holds a lease, and is <em>vouched for</em>, until {@link #LEASE} after the
- *       round began. See {@link ProgressReporter}.
- *   <li>Replicas vote and acknowledge only while the disk is vouched for.
- *   <li>After a restart nothing runs until a read quorum of the witnesses <em>that the disk names</em> has said what it
- *       remembers, or a write quorum has and one of them has a {@link DowntimeProof}. Every read quorum meets every write quorum: see {@link
+ *   <li>No vote or acknowledgement counts until it has been synced here, noted in the machine's {@link BootRecord}, and
+ *       synced by a write quorum of the disk's witnesses. Telling them is a <em>round</em>. About once a second, a round
+ *       also raises a counter on the disk. See {@link ProgressReporter}.
+ *   <li>A machine that has not rebooted therefore knows exactly whether its disk is current, and asks nobody.
+ *   <li>After a reboot no replica runs until a read quorum of the witnesses <em>that the disk names</em> has said what it
+ *       remembers, or all of that replica's peers have. Every read quorum meets every write quorum: see {@link
  *       WitnessQuorum}. If anybody remembers more than the disk holds, the member retires. See {@link RollbackCheck}.
+ *   <li>Such a start begins a new <em>generation</em>, and those who answer refuse earlier ones from then on. So once a copy
+ *       has been cleared on another machine, the first can complete no round, whatever its own record says.
  *   <li>Witnesses change by joint consensus: until one round has reached write quorums of both the old and the new set,
  *       every round must. Only an operator can excuse a witness from that.
  * </ol>
  *
- * <p>Take any copy, and any promise made more than {@link #LEASE} after it. By 2, some round began between the two and
- * succeeded. By 4, a write quorum of the copy's witnesses holds a counter that the copy lacks, and by 3 one of them is
- * asked. A copy made file by file may pair a new counter with an old log, which the replicas' progress shows up in the
- * same way. An honest disk is never accused, because it tells others only of what it has already synced. None of this
- * depends on which nodes the witnesses are, or on the map being fresh.
+ * <p>Take any copy, however recent, and any promise that it lacks and that has counted. By 1 and 5, a write quorum of the
+ * copy's witnesses holds that promise, or a counter that the copy lacks, and by 3 one of them is asked. An honest disk is
+ * never accused, because it tells others only of what it has already synced. A later leader may rightly cut a log short,
+ * so an entry from an earlier term that is missing accuses nobody: the replica only supports no candidate who lacks it.
+ * None of this depends on which nodes the witnesses are, on the map being fresh, or on any clock.
  *
- * <p>That leaves a copy made after the last round that any answering witness heard of. Three things narrow it further.
- * A witness that answers only later still refuses a process that started from before what it remembers.
- * The replicas' peers are asked too, and their {@link PeerProgressCache} is never behind. And for a while after a
- * restart, a replica supports no candidate whose log is shorter than a peer's. So to lose a write, the disk must stop
- * before it can report it, go back no further than its last report, and return while the only other copy is out of reach.
- * Clocks only bound that window. A clock that is wrong widens it, and does no other harm.
+ * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
+ * silent, so that it neither leads a group in which it could commit nothing, nor goes on beside a later copy.
  *
  * <p><b>What it costs the shards.</b> A round needs only two witnesses, or three in a large cluster, out of many. No fault
  * stops a round while the nodes that can still reach one another have a majority of every shard. Nor does any other fault
@@ -53,51 +57,86 @@ public final class WitnessProtocol {
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-    /** After this, the peer with the longer log has had its chance, and may be dead. */
-    private static final Duration DEFERENCE = Duration.ofSeconds(4);
-
     private final WitnessEnvironment node;
     private final PeerProgressCache peers;
     private final WitnessService service;
     private final ProgressReporter reporter;
-    private final long listeningSince;
+    private final Ledger foundLedger;
+    private final BootRecord boot;
+    private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
 
     private volatile Set<NodeId> goneForGood = Set.of();
     private volatile @Nullable Clearance clearance;
     private volatile @Nullable WitnessWait waitAfterRestart;
     private volatile boolean isTrustedByOperator;
+    private volatile boolean isKnownOld;
 
-    /** @param peersLogs for each group, the longest log that a peer had when this disk was cleared */
-    private record Clearance(Map<Integer, LogPosition> peersLogs, long at) {}
+    /**
+     * @param held for each group, the furthest entry that the disk had acknowledged
+     * @param fromRound the round that must be confirmed first
+     */
+    private record Clearance(Map<Integer, LogPosition> held, long fromRound) {}
 
     /** The node can be a witness of others from now on. */
     public WitnessProtocol(WitnessEnvironment node) {
         this.node = node;
-        this.listeningSince = node.nanoTime();
+        this.foundLedger = ProgressReporter.readLedger(node);
+        this.boot = new BootRecord(node);
         this.peers = new PeerProgressCache(node::nanoTime);
-        this.service = new WitnessService(node, peers);
-        this.reporter = new ProgressReporter(node, peers, () -> goneForGood, this::needsWitnesses);
+        this.service = new WitnessService(node, peers, boot, foundLedger);
+        this.reporter = new ProgressReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
     }
 
     /** Has a disk that has never been used vouched for. It cannot be an old copy. */
     public void startWithNewDisk() {
-        service.start();
-        clear(Map.of());
+        clear(List.of(), 0);
     }
 
     /** Has the disk checked and then vouched for, given how far each replica on it had got. */
     public void startAfterRestart(List<Progress> found) {
-        service.start();
-        var check = new RollbackCheck(node, reporter.counter(), reporter.witnesses(), found, listeningSince);
-        node.schedule(Duration.ZERO, () -> run(check));
+        Optional<Testimony> lastRound = boot.lastRound(foundLedger);
+        if (isBehindThisMachine(lastRound, found)) {
+            isKnownOld = true;
+            node.schedule(Duration.ZERO, () -> run(checkOf(found)));
+        } else if (lastRound.isPresent() && !reporter.witnesses().isEmpty()) {
+            // Its first round shows that no copy of it has been cleared elsewhere.
+            clear(lastRound.get().getReplicasList(), 1);
+        } else {
+            reporter.beginGeneration(() -> node.schedule(Duration.ZERO, () -> run(checkOf(found))));
+        }
     }
 
-    /** Whether the disk is known not to be an old copy. Until then, its replicas say nothing to anyone. */
+    /** Whether the whole disk is known not to be an old copy. */
     public boolean isCleared() {
-        return clearance != null;
+        Clearance cleared = clearance;
+        return cleared != null && reporter.confirmedRound() >= cleared.fromRound();
     }
 
-    /** Whether the replicas here may vote and acknowledge at this moment. */
+    /** Whether this machine remembered more at the start than the disk held. */
+    boolean isKnownOld() {
+        return isKnownOld;
+    }
+
+    /** Whether that group's replica may take part. Until then, it says nothing to anyone. */
+    public boolean isCleared(GroupId group) {
+        return isCleared() || clearedByPeers.containsKey(group.value());
+    }
+
+    /** Has the witnesses told of what a replica has synced. Returns the round that must be confirmed before it counts. */
+    public long promise(Progress synced) {
+        return reporter.promise(synced);
+    }
+
+    public boolean isConfirmed(long round) {
+        return reporter.confirmedRound() >= round;
+    }
+
+    /** Completes when another round has been confirmed. */
+    public CompletableFuture<Void> nextConfirmation() {
+        return reporter.nextConfirmation();
+    }
+
+    /** Whether a recent round has been confirmed. */
     public boolean isVouchedFor() {
         return reporter.isVouchedFor();
     }
@@ -114,18 +153,24 @@ public final class WitnessProtocol {
         if (!needsWitnesses()) {
             return Optional.empty();
         }
-        return isCleared() ? reporter.waitingFor() : Optional.ofNullable(waitAfterRestart);
+        return clearance != null ? reporter.waitingFor() : Optional.ofNullable(waitAfterRestart);
     }
 
     /** Whether a replica may vote for a candidate, itself included, whose log ends there. */
     public boolean maySupport(GroupId group, LogPosition candidate) {
         Clearance cleared = clearance;
-        return cleared == null
-                || node.nanoTime() - cleared.at() >= DEFERENCE.toNanos()
-                || !candidate.isBefore(cleared.peersLogs().getOrDefault(group.value(), LogPosition.NONE));
+        return !candidate.isBefore(
+                cleared != null
+                        ? cleared.held().getOrDefault(group.value(), LogPosition.NONE)
+                        : clearedByPeers.getOrDefault(group.value(), Floor.NONE).log());
     }
 
-    /** Says that a replica has promised something new, or that the map has changed. Cheap, and never blocks for long. */
+    /** The last term in which that group's replica may have voted without knowing it, or -1. */
+    public long lastDoubtfulTerm(GroupId group) {
+        return clearedByPeers.getOrDefault(group.value(), Floor.NONE).term();
+    }
+
+    /** Says that the map has changed, or that the lease is missed. Cheap, and never blocks for long. */
     public void reportSoon() {
         reporter.reportSoon();
     }
@@ -162,6 +207,10 @@ public final class WitnessProtocol {
         return reporter.counter();
     }
 
+    public long generation() {
+        return reporter.generation();
+    }
+
     public PeerProgressCache peers() {
         return peers;
     }
@@ -171,6 +220,22 @@ public final class WitnessProtocol {
         return service;
     }
 
+    private boolean isBehindThisMachine(Optional<Testimony> lastRound, List<Progress> found) {
+        Map<Integer, Progress> byGroup = found.stream().collect(Collectors.toMap(Progress::getGroup, each -> each));
+        return service.isOldCopy()
+                || lastRound
+                        .flatMap(last -> Promises.firstBroken(last.getReplicasList(), byGroup))
+                        .isPresent();
+    }
+
+    private RollbackCheck checkOf(List<Progress> found) {
+        return new RollbackCheck(node, reporter.counter(), reporter.generation(), reporter.witnesses(), found, isKnownOld);
+    }
+
+    /**
+     * A disk that is known to be old never goes on by itself. But it retires only once others show that they carry on
+     * without it, since every disk of the cluster may have been put back, and each may be the best that there is.
+     */
     private void run(RollbackCheck check) {
         if (!node.map().isFounded() || !needsWitnesses()) {
             node.schedule(node.untilNextMultipleOf(RETRY_INTERVAL.multipliedBy(2)), () -> run(check));
@@ -178,23 +243,38 @@ public final class WitnessProtocol {
         }
         check.ask(node.map().assumingLost(goneForGood), verdict -> {
             switch (verdict) {
-                case RollbackCheck.Cleared(var peersLogs) -> clear(peersLogs);
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
-                case RollbackCheck.Undecided _
-                when isTrustedByOperator -> {
-                    reporter.abandonWitnesses();
-                    clear(Map.of());
-                }
-                case RollbackCheck.Undecided(var silent) -> {
-                    waitAfterRestart = new WitnessWait(true, silent);
-                    node.schedule(RETRY_INTERVAL, () -> run(check));
+                case RollbackCheck.Cleared(var promised) when !isKnownOld -> clear(promised, 0);
+                case RollbackCheck.Cleared(var promised) when !promised.isEmpty() && !isTrustedByOperator ->
+                    node.retire("its disk is an old copy. This machine remembers more");
+                case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
+                case RollbackCheck.Undecided(var silent, var byPeers) -> {
+                    if (!byPeers.isEmpty()) {
+                        reporter.startUncleared();
+                        clearedByPeers.putAll(byPeers);
+                    }
+                    awaitOperator(silent, () -> run(check));
                 }
             }
         });
     }
 
-    private void clear(Map<Integer, LogPosition> peersLogs) {
-        clearance = new Clearance(peersLogs, node.nanoTime());
-        reporter.start();
+    private void awaitOperator(List<NodeId> silent, Runnable meanwhile) {
+        if (isTrustedByOperator) {
+            boot.forget();
+            service.trustOwnDisk();
+            reporter.abandonWitnesses();
+            clear(List.of(), 0);
+        } else {
+            waitAfterRestart = new WitnessWait(true, silent);
+            node.schedule(RETRY_INTERVAL, meanwhile);
+        }
+    }
+
+    private void clear(List<Progress> promised, long fromRound) {
+        var held = new HashMap<Integer, LogPosition>();
+        promised.forEach(each -> held.merge(each.getGroup(), LogPosition.heldBy(each), LogPosition::orLater));
+        reporter.start(promised);
+        clearance = new Clearance(held, fromRound);
     }
 }

@@ -6,24 +6,30 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.Address;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A disk's witnesses, and how many of them must take part. A round is written to a write quorum. A restart reads from so
  * many that those who have not answered cannot be a write quorum, so it hears from one that was told unless all of those are lost.
  *
+ * <p>Witnesses that have long been absent still count when they return, but all members of a write quorum except one must
+ * be from among the others. So a restart that hears from enough of those needs none of the absent.
+ *
  * <p>The map cannot excuse a witness from being told. One that was declared lost may return without knowing it, and
  * enough of those would clear a copy from before their absence.
  *
  * @param addresses where each witness listened when it was chosen
+ * @param absent those that had long been silent when they were chosen
  * @param writeQuorum how many must confirm a round
  * @param epoch of a map that had all these witnesses as members. An older map's silence about them means nothing
  */
-record WitnessQuorum(SortedMap<NodeId, Address> addresses, int writeQuorum, long epoch) {
+record WitnessQuorum(SortedMap<NodeId, Address> addresses, Set<NodeId> absent, int writeQuorum, long epoch) {
     static final WitnessQuorum NONE = decode(WitnessSet.getDefaultInstance());
 
     WitnessQuorum {
@@ -35,25 +41,42 @@ record WitnessQuorum(SortedMap<NodeId, Address> addresses, int writeQuorum, long
     static WitnessQuorum of(Collection<NodeId> members, int writeQuorum, ClusterMap map) {
         var addresses = new TreeMap<NodeId, Address>();
         members.forEach(id -> addresses.put(id, map.member(id).orElseThrow().address()));
-        return new WitnessQuorum(addresses, writeQuorum, map.epoch());
+        return new WitnessQuorum(addresses, Set.of(), writeQuorum, map.epoch());
     }
 
     static WitnessQuorum decode(WitnessSet saved) {
         var addresses = new TreeMap<NodeId, Address>();
         saved.getMembersList()
                 .forEach(each -> addresses.put(NodeId.parse(each.getNode()), Address.parse(each.getAddress())));
-        return new WitnessQuorum(addresses, saved.getWriteQuorum(), saved.getEpoch());
+        Set<NodeId> absent = saved.getMembersList().stream()
+                .filter(each -> each.getIsAbsent())
+                .map(each -> NodeId.parse(each.getNode()))
+                .collect(Collectors.toSet());
+        return new WitnessQuorum(addresses, absent, saved.getWriteQuorum(), saved.getEpoch());
     }
 
     WitnessSet encode() {
         var saved = WitnessSet.newBuilder().setWriteQuorum(writeQuorum).setEpoch(epoch);
         addresses.forEach((witness, address) ->
-                saved.addMembersBuilder().setNode(witness.toString()).setAddress(address.toString()));
+                saved.addMembersBuilder().setNode(witness.toString()).setAddress(address.toString()).setIsAbsent(absent.contains(witness)));
         return saved.build();
     }
 
     boolean isEquivalentTo(WitnessQuorum other) {
-        return writeQuorum == other.writeQuorum && addresses.equals(other.addresses);
+        return writeQuorum == other.writeQuorum && addresses.equals(other.addresses) && absent.equals(other.absent);
+    }
+
+    WitnessQuorum withAbsent(Set<NodeId> members) {
+        return new WitnessQuorum(addresses, Set.copyOf(members), writeQuorum, epoch);
+    }
+
+    /** How many members of a write quorum of that size must not be among the absent. */
+    static int presentIn(int writeQuorum) {
+        return Math.max(Math.min(1, writeQuorum), writeQuorum - 1);
+    }
+
+    List<NodeId> present() {
+        return members().stream().filter(witness -> !absent.contains(witness)).toList();
     }
 
     Set<NodeId> members() {
@@ -83,14 +106,16 @@ record WitnessQuorum(SortedMap<NodeId, Address> addresses, int writeQuorum, long
 
     /** @param goneForGood those that an operator has promised will not return */
     boolean isWriteQuorum(Predicate<NodeId> wasTold, Set<NodeId> goneForGood) {
-        int left = size() - count(goneForGood::contains);
-        int told = count(witness -> wasTold.test(witness) && !goneForGood.contains(witness));
-        return told >= Math.min(writeQuorum, left);
+        Predicate<NodeId> isLeft = witness -> !goneForGood.contains(witness);
+        Predicate<NodeId> isPresent = isLeft.and(witness -> !absent.contains(witness));
+        return count(isLeft.and(wasTold)) >= Math.min(writeQuorum, count(isLeft))
+                && count(isPresent.and(wasTold)) >= Math.min(presentIn(writeQuorum), count(isPresent));
     }
 
     /** Witnesses that were lost for good must not hold a restart up for ever, so all the others are enough too. */
     boolean isReadQuorum(Set<NodeId> answered, ClusterMap map) {
-        return size() - count(answered::contains) < writeQuorum
+        return isEmpty()
+                || !isWriteQuorum(witness -> !answered.contains(witness), Set.of())
                 || count(witness -> answered.contains(witness) || isLost(witness, map)) == size();
     }
 

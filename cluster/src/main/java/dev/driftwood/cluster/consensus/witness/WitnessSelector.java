@@ -8,6 +8,7 @@ import dev.driftwood.cluster.map.ShardId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,15 @@ import java.util.Set;
  * Compute nodes are never among them, because they can all fail at no cost to any shard. A round needs two. With one, any
  * single node that stayed down would hold up every restart. With the full number of candidates, a round needs three.
  *
- * <p>Candidates that are absent are left out, so that a long outage does not hold up restarts. The invariant, which limits
+ * <p>Candidates that are absent are marked so, and those that are lost are left out, so that a long outage does not hold up restarts. The invariant, which limits
  * both that and the size of the write quorum, is that <b>the shards cannot all keep their majorities unless a write quorum
  * survives</b>. Of two witnesses that vote in the same shard, at least one survives such a fault. So the survivors are a
  * vertex cover of the graph of those pairs, and the write quorum is never larger than the smallest cover.
  */
 final class WitnessSelector {
     static final int MOST_WITNESSES = 18;
-    static final int LARGEST_WRITE_QUORUM = 3;
 
+    private static final int LARGEST_WRITE_QUORUM = 3;
     private static final int USUAL_WRITE_QUORUM = 2;
 
     /** A large cluster's candidates are picked from this many nodes, which is enough to spread them over its racks. */
@@ -62,7 +63,7 @@ final class WitnessSelector {
         return candidates;
     }
 
-    /** There are no witnesses only if there are no candidates. Those that the map has declared lost count as absent. */
+    /** There are no witnesses only if there are no candidates. */
     WitnessQuorum without(Set<NodeId> absent) {
         List<NodeId> unwanted = candidates.stream()
                 .filter(node ->
@@ -78,12 +79,19 @@ final class WitnessSelector {
         needed = Math.max(needed, Math.min(1, candidates.size()));
         var witnesses = new ArrayList<>(candidates);
         for (NodeId node : unwanted) {
-            if (leavesAtLeast(needed, chosen & ~bitOf(node))) {
+            if (map.member(node).orElseThrow().lost() && leavesAtLeast(needed, chosen & ~bitOf(node))) {
                 chosen &= ~bitOf(node);
                 witnesses.remove(node);
             }
         }
-        return WitnessQuorum.of(witnesses, needed, map);
+        var marked = new HashSet<NodeId>();
+        for (NodeId node : unwanted) {
+            if (witnesses.contains(node) && leavesAtLeast(WitnessQuorum.presentIn(needed), chosen & ~bitOf(node))) {
+                chosen &= ~bitOf(node);
+                marked.add(node);
+            }
+        }
+        return WitnessQuorum.of(witnesses, needed, map).withAbsent(marked);
     }
 
     /** Whether every fault that leaves each shard a majority leaves so many of these candidates. */

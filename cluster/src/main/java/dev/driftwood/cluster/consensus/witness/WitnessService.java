@@ -1,6 +1,8 @@
 package dev.driftwood.cluster.consensus.witness;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.cluster.consensus.wire.Ledger;
+import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.consensus.wire.Testify;
@@ -14,35 +16,41 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node as a witness of others: one small file for each disk that has testified to it. It serves whether or not its
- * own disk has been cleared yet, which is what lets a whole cluster start at once. Records are never dropped, since a
- * backup of any age may turn up. Thread-safe.
+ * This node as a witness of others: one small file for each disk that has testified to it, with the strongest of all that
+ * it has been told. It serves whether or not its own disk has been cleared yet, which is what lets a whole cluster start at
+ * once, but it clears nobody if this machine knows that the files have gone back in time. Records are never dropped, since a backup of
+ * any age may turn up. Thread-safe.
  */
 public final class WitnessService {
     static final String FOLDER = "witnessed";
 
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(400);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-
     private final WitnessEnvironment node;
     private final PeerProgressCache peers;
-    private final DowntimeProof downtime;
+    private final BootRecord boot;
     private final Map<String, Subject> subjects = new ConcurrentHashMap<>();
+    private volatile boolean isOldCopy;
 
-    WitnessService(WitnessEnvironment node, PeerProgressCache peers) {
+    WitnessService(WitnessEnvironment node, PeerProgressCache peers, BootRecord boot, Ledger ledger) {
         this.node = node;
         this.peers = peers;
-        this.downtime = new DowntimeProof(node::nanoTime);
+        this.boot = boot;
+        this.isOldCopy = boot.isAheadOf(ledger, id -> subject(id).latest().getWrites());
     }
 
-    void start() {
-        probeQuietSubjects();
+    /** Whether this machine knows that the ledger or these records have gone back in time. */
+    boolean isOldCopy() {
+        return isOldCopy;
+    }
+
+    void trustOwnDisk() {
+        isOldCopy = false;
     }
 
     /** Syncs a testimony, or relays it to the witness that it is meant for. The reply is empty if relaying failed. */
@@ -52,31 +60,46 @@ public final class WitnessService {
             node.testify(Address.parse(request.getPassTo()), onward, timeout, reply);
             return;
         }
-        Testimony testimony = request.getTestimony();
-        Subject subject = subject(testimony.getSubject());
-        Witnessed.Builder answer = Witnessed.newBuilder().setWitness(node.self().toString());
-        Testimony known = subject.latest();
-        if (known.getProcess() != testimony.getProcess() && known.getCounter() > testimony.getStartedFrom()) {
-            // The disk was cleared without this witness, and its counter may have overtaken the evidence since.
-            reply.accept(Optional.of(
-                    answer.setCounter(known.getCounter()).setIsOldCopy(true).build()));
-            return;
-        }
-        subject.keep(testimony, counter -> {
-            downtime.testified(subject.id, testimony.getCounter(), request.getAnswered(), request.getStandby());
-            reply.accept(Optional.of(
-                    answer.setCounter(counter).setStarved(node.isStarved()).build()));
-        });
+        Testimony told = request.getTestimony();
+        subject(told.getSubject())
+                .keep(
+                        known -> isSuperseded(told, known) ? known : joined(known, told),
+                        kept -> reply.accept(Optional.of(Witnessed.newBuilder()
+                                .setWitness(node.self().toString())
+                                .setCounter(kept.getCounter())
+                                .setRound(kept.getProcess() == told.getProcess() ? kept.getRound() : 0)
+                                .setIsOldCopy(isSuperseded(told, kept))
+                                .setStarved(node.isStarved())
+                                .build())));
     }
 
-    /** Everything that this node remembers of the asker, as its witness and as its peer. */
-    public Recollection recall(NodeId asker, RecallRequest request) {
-        boolean provesDowntime = downtime.isUnbroken(asker, Duration.ofNanos(request.getWaitingNanos()));
-        Testimony witnessed = subject(asker.toString()).latest();
+    /**
+     * Replies with everything that this node remembers of the asker, as its witness and as its peer. It first syncs the
+     * asker's generation, so that no other copy of that disk can add to what it has told.
+     */
+    public void recall(NodeId asker, RecallRequest request, Consumer<Optional<Recollection>> reply) {
+        if (isOldCopy) {
+            reply.accept(Optional.empty());
+            return;
+        }
+        subject(asker.toString())
+                .keep(
+                        known -> known.toBuilder()
+                                .setGeneration(Math.max(known.getGeneration(), request.getGeneration()))
+                                .build(),
+                        kept -> reply.accept(Optional.of(recollection(asker, request, kept))));
+    }
+
+    /** Whether another copy of that disk has been started since this generation was. */
+    public boolean isOutdated(NodeId subject, long generation) {
+        return subject(subject.toString()).latest().getGeneration() > generation;
+    }
+
+    private Recollection recollection(NodeId asker, RecallRequest request, Testimony witnessed) {
         Recollection seen = peers.of(asker);
         return seen.toBuilder()
                 .setCounter(Math.max(seen.getCounter(), witnessed.getCounter()))
-                .setProvesDowntime(provesDowntime)
+                .setGeneration(witnessed.getGeneration())
                 .setNode(node.self().toString())
                 .setEpoch(node.map().epoch())
                 .addAllPromised(witnessed.getReplicasList())
@@ -86,30 +109,45 @@ public final class WitnessService {
                 .build();
     }
 
-    private void probeQuietSubjects() {
-        long began = node.nanoTime();
-        for (NodeId subject : downtime.dueForProbe()) {
-            node.map()
-                    .member(subject)
-                    .ifPresent(member -> node.probePort(
-                            member.address(), PROBE_TIMEOUT, () -> downtime.foundClosed(subject, began)));
+    /** A disk that was cleared without this witness may have counted past the evidence since, but not from where it started. */
+    private static boolean isSuperseded(Testimony told, Testimony known) {
+        return known.getGeneration() > told.getGeneration()
+                || (known.getProcess() != told.getProcess() && known.getCounter() > told.getStartedFrom());
+    }
+
+    /** Testimonies arrive in any order. A group is forgotten only when a disk that has been cleared no longer lists it. */
+    private static Testimony joined(Testimony known, Testimony told) {
+        var promises = new TreeMap<Integer, Progress>();
+        told.getReplicasList().forEach(promise -> promises.put(promise.getGroup(), promise));
+        boolean mayForget = told.getIsComplete() && told.getCounter() > known.getCounter();
+        for (Progress promise : known.getReplicasList()) {
+            if (!mayForget || promises.containsKey(promise.getGroup())) {
+                promises.merge(promise.getGroup(), promise, Promises::strongest);
+            }
         }
-        node.schedule(node.untilNextMultipleOf(PROBE_INTERVAL), this::probeQuietSubjects);
+        return known.toBuilder()
+                .setCounter(Math.max(known.getCounter(), told.getCounter()))
+                .setGeneration(told.getGeneration())
+                .setProcess(told.getProcess())
+                .setRound(Math.max(told.getRound(), known.getProcess() == told.getProcess() ? known.getRound() : 0))
+                .clearReplicas()
+                .addAllReplicas(promises.values())
+                .build();
     }
 
     private Subject subject(String id) {
         return subjects.computeIfAbsent(id, _ -> new Subject(NodeId.parse(id)));
     }
 
-    private record Waiter(long counter, LongConsumer onKept) {}
+    private record Waiter(Testimony record, Consumer<Testimony> onKept) {}
 
     /** The record of one other disk. */
     private final class Subject {
-        final NodeId id;
+        private final NodeId id;
         private final String file;
         private final List<Waiter> waiting = new ArrayList<>();
         private @Nullable Testimony latest;
-        private long syncedCounter;
+        private long syncedWrites;
         private boolean isSyncing;
 
         Subject(NodeId id) {
@@ -124,55 +162,67 @@ public final class WitnessService {
                 } catch (InvalidProtocolBufferException e) {
                     throw new UncheckedIOException(e);
                 }
-                syncedCounter = latest.getCounter();
+                syncedWrites = latest.getWrites();
             }
             return latest;
         }
 
         /**
-         * Calls back with the highest counter that is on the disk, once that is at least the testimony's. Testimonies that
-         * arrive during a sync share the next, so the backlog of a pause costs two syncs however long it is. One that
-         * arrives by two routes is synced once.
+         * Changes the record, and calls back with it once it is on the disk. Changes that arrive during a sync share the
+         * next, so the backlog of a pause costs two syncs however long it is. One that changes nothing costs none.
          */
-        void keep(Testimony testimony, LongConsumer onKept) {
+        void keep(UnaryOperator<Testimony> change, Consumer<Testimony> onKept) {
+            Testimony record;
+            boolean isSynced;
+            boolean mustSync;
             synchronized (this) {
-                latest = testimony.getCounter() > latest().getCounter() ? testimony : latest();
-                if (testimony.getCounter() <= syncedCounter) {
-                    onKept.accept(syncedCounter);
-                    return;
+                Testimony changed = change.apply(latest());
+                record = changed.equals(latest)
+                        ? changed
+                        : changed.toBuilder().setWrites(changed.getWrites() + 1).build();
+                latest = record;
+                isSynced = record.getWrites() <= syncedWrites;
+                mustSync = !isSynced && !isSyncing;
+                if (!isSynced) {
+                    waiting.add(new Waiter(record, onKept));
+                    isSyncing = true;
                 }
-                waiting.add(new Waiter(testimony.getCounter(), onKept));
-                if (isSyncing) {
-                    return;
-                }
-                isSyncing = true;
             }
-            syncLatest();
+            if (isSynced) {
+                onKept.accept(record);
+            } else if (mustSync) {
+                syncLatest();
+            }
         }
 
         private void syncLatest() {
             Testimony newest = latest();
             try {
-                node.sync(file, newest.toByteArray(), () -> {
-                    if (finishSync(newest.getCounter())) {
-                        syncLatest();
-                    }
-                });
+                node.sync(file, newest.toByteArray(), () -> finishSync(newest.getWrites()));
             } catch (UncheckedIOException e) {
                 abandonSync();
                 throw e;
             }
         }
 
-        /** Returns whether another sync is due. */
-        private synchronized boolean finishSync(long counter) {
-            syncedCounter = counter;
-            List<Waiter> served =
-                    waiting.stream().filter(each -> each.counter() <= counter).toList();
-            waiting.removeAll(served);
-            served.forEach(each -> each.onKept().accept(counter));
-            isSyncing = !waiting.isEmpty();
-            return isSyncing;
+        private void finishSync(long writes) {
+            if (!isOldCopy) {
+                boot.noteWitnessed(id.toString(), writes);
+            }
+            List<Waiter> served;
+            synchronized (this) {
+                syncedWrites = writes;
+                served = waiting.stream()
+                        .filter(each -> each.record().getWrites() <= writes)
+                        .toList();
+                waiting.removeIf(each -> each.record().getWrites() <= writes);
+                isSyncing = !waiting.isEmpty();
+                if (isSyncing) {
+                    // The caller of this sync has its answer, and must not wait for the next.
+                    node.schedule(Duration.ZERO, this::syncLatest);
+                }
+            }
+            served.forEach(each -> each.onKept().accept(each.record()));
         }
 
         private synchronized void abandonSync() {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.wire.Progress;
@@ -7,6 +8,7 @@ import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +29,10 @@ public final class Witnesses implements AutoCloseable {
     private static final Logger log = LoggerFactory.getLogger(Witnesses.class);
 
     private static final Duration LONGEST_WAIT_FOR_A_ROUND = Duration.ofMillis(800);
-    private static final Duration POLLING_INTERVAL = Duration.ofMillis(10);
+
+    /** Less than a peer waits for its answer. A promise that takes longer is repeated, and is then witnessed already. */
+    private static final Duration LONGEST_WAIT_FOR_A_PROMISE = Duration.ofSeconds(2);
+
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(800);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
@@ -41,10 +46,10 @@ public final class Witnesses implements AutoCloseable {
     private boolean wasVouchedFor;
 
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
-    public Witnesses(Identity identity, Transport transport, MapCache maps, Supplier<List<Progress>> replicas)
+    public Witnesses(Identity identity, Transport transport, MapCache maps, List<Address> seeds, Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
-        this.node = new NodeEnvironment(identity, transport, maps, replicas);
+        this.node = new NodeEnvironment(identity, transport, maps, seeds, replicas);
         // The file is made now, so that a disk which fills up later has room for it.
         node.create(ProgressReporter.LEDGER_FILE);
         this.protocol = new WitnessProtocol(node);
@@ -61,6 +66,10 @@ public final class Witnesses implements AutoCloseable {
         } else {
             protocol.startAfterRestart(found);
         }
+        if (protocol.isKnownOld()) {
+            log.warn("This disk has gone back in time since this machine last used it. It will retire once other nodes"
+                    + " answer. If every disk of the cluster was restored on purpose, `driftwood trust` each node");
+        }
         watch.start();
     }
 
@@ -68,20 +77,32 @@ public final class Witnesses implements AutoCloseable {
         return protocol.isCleared() && node.isOpen();
     }
 
+    public boolean isCleared(GroupId group) {
+        return protocol.isCleared(group) && node.isOpen();
+    }
+
+    /** Whether others may now rely on what a replica has synced. It waits for the round that tells of it. */
+    public boolean awaitWitnessed(Progress synced) {
+        long round = protocol.promise(synced);
+        return Alarms.awaitUntil(
+                        () -> protocol.isConfirmed(round),
+                        protocol::nextConfirmation,
+                        Deadline.after(LONGEST_WAIT_FOR_A_PROMISE))
+                && awaitVouchedFor();
+    }
+
     public boolean isVouchedFor() {
         return protocol.isVouchedFor() && node.isOpen();
     }
 
-    /** Whether replicas may vote and acknowledge now. It waits a little for a round, as is needed after a pause. */
+    /** It waits a little for a round, as is needed after a pause. */
     public boolean awaitVouchedFor() {
         if (isVouchedFor()) {
             return true;
         }
-        Deadline deadline = Deadline.after(LONGEST_WAIT_FOR_A_ROUND);
-        while (!isVouchedFor() && isCleared() && deadline.pause(POLLING_INTERVAL)) {
-            reportSoon();
-        }
-        return isVouchedFor();
+        reportSoon();
+        return Alarms.awaitUntil(
+                this::isVouchedFor, protocol::nextConfirmation, Deadline.after(LONGEST_WAIT_FOR_A_ROUND));
     }
 
     public boolean needsWitnesses() {
@@ -112,6 +133,18 @@ public final class Witnesses implements AutoCloseable {
         return protocol.maySupport(group, candidate);
     }
 
+    public long lastDoubtfulTerm(GroupId group) {
+        return protocol.lastDoubtfulTerm(group);
+    }
+
+    public long generation() {
+        return protocol.generation();
+    }
+
+    public boolean isOutdated(NodeId peer, long generation) {
+        return protocol.service().isOutdated(peer, generation);
+    }
+
     public List<NodeId> confirmed() {
         return protocol.confirmedWitnesses();
     }
@@ -132,7 +165,7 @@ public final class Witnesses implements AutoCloseable {
 
     /** The override file counts once, so that it is not in later copies of the disk. */
     private void attendToWait() throws IOException {
-        boolean isVouchedFor = isVouchedFor();
+        boolean isVouchedFor = isCleared() && isVouchedFor();
         if (isVouchedFor && !wasVouchedFor) {
             // An override that was not needed must not apply to a later restart.
             Files.deleteIfExists(overrideFile());

@@ -11,11 +11,13 @@ import dev.driftwood.cluster.consensus.wire.Witnessed;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Members;
 import dev.driftwood.cluster.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,24 +42,173 @@ class WitnessProtocolTest {
     private final WitnessProtocol protocol = new WitnessProtocol(node);
 
     @Test
-    void aProofOfDowntimeClearsADiskOnlyFromAWitnessThatItNamesAndWithAWriteQuorumOfAnswers() {
+    void aPromiseCountsOnlyOnceAWriteQuorumHasSyncedIt() {
         List<NodeId> witnesses = startAndChooseWitnesses();
-        NodeId formerWitness = aPeerOtherThan(witnesses);
-        WitnessProtocol restarted = restart();
-
-        node.isReachable = Set.of(formerWitness, witnesses.get(0), witnesses.get(1), witnesses.get(2))::contains;
-        node.provesDowntime = formerWitness::equals;
-        node.runFor(A_WHILE);
-        assertThat(restarted.isCleared()).isFalse();
-
         node.isReachable = witnesses.subList(0, 2)::contains;
-        node.provesDowntime = witnesses.getFirst()::equals;
+
+        long round = protocol.promise(acknowledged(7));
         node.runFor(A_WHILE);
-        assertThat(restarted.isCleared()).isFalse();
+        assertThat(protocol.isConfirmed(round)).isFalse();
 
         node.isReachable = witnesses.subList(0, 3)::contains;
         node.runFor(A_WHILE);
+        assertThat(protocol.isConfirmed(round)).isTrue();
+        assertThat(protocol.isConfirmed(protocol.promise(acknowledged(7)))).isTrue();
+        assertThat(protocol.isConfirmed(protocol.promise(acknowledged(8)))).isFalse();
+    }
+
+    @Test
+    void aProcessNeedsNoMoreWitnessesThanARunningOneUnlessItsMachineHasRebooted() {
+        List<NodeId> witnesses = startAndChooseWitnesses();
+        node.isReachable = witnesses.subList(0, 3)::contains;
+
+        WitnessProtocol restarted = restart(List.of());
+        node.runFor(A_WHILE);
         assertThat(restarted.isCleared()).isTrue();
+
+        WitnessProtocol rebooted = reboot(List.of());
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).isFalse();
+
+        WitnessProtocol again = restart(List.of());
+        node.runFor(A_WHILE);
+        assertThat(again.isCleared()).as("a second restart is no way round").isFalse();
+    }
+
+    /** The scripted witnesses remember nothing, so only the machine can know. */
+    @Test
+    void aMachineKnowsThatItsDiskLacksOneEntryHoweverOftenItRestarts() {
+        startAndChooseWitnesses();
+        protocol.promise(acknowledged(7));
+        node.runFor(SYNC);
+
+        for (int start = 0; start < 2; start++) {
+            WitnessProtocol restarted = restart(List.of(acknowledged(6)));
+            node.runFor(A_WHILE);
+            assertThat(restarted.isCleared()).isFalse();
+            assertThat(restarted.waitingFor()).isPresent();
+        }
+        WitnessProtocol honest = restart(List.of(acknowledged(7)));
+        node.runFor(A_WHILE);
+        assertThat(honest.isCleared()).isTrue();
+    }
+
+    @Test
+    void anHonestDiskIsClearedAtWhateverInstantItsProcessDied() {
+        node.map = Members.founded(3, 3);
+        WitnessProtocol running = protocol;
+        running.startWithNewDisk();
+        node.runFor(A_WHILE);
+        for (int millis = 0; millis < 1300; millis += 3) {
+            running.promise(acknowledged(millis));
+            node.runFor(Duration.ofMillis(millis));
+            running = restart(List.of(acknowledged(millis)));
+            node.runFor(SYNC.multipliedBy(3));
+            assertThat(running.isCleared()).isTrue();
+        }
+    }
+
+    @Test
+    void aWitnessWhoseMachineKnowsThatItWasRestoredAnswersForNobody() {
+        startAndChooseWitnesses();
+        NodeId subject = aPeerOtherThan(List.of());
+        var testimony = Testimony.newBuilder().setSubject(subject.toString());
+        assertThat(isRefused(testimony.setCounter(1))).isFalse();
+        byte[] copy = node.files.get("witnessed/" + subject);
+        assertThat(isRefused(testimony.addReplicas(acknowledged(7)))).isFalse();
+
+        assertThat(recall(restart(List.of()), subject, 0)).isPresent();
+        node.files.put("witnessed/" + subject, copy);
+        assertThat(recall(restart(List.of()), subject, 0)).isEmpty();
+    }
+
+    @Test
+    void aWitnessThatHasAnsweredACopyOnAnotherMachineRefusesTheFirstMachine() {
+        NodeId subject = aPeerOtherThan(List.of());
+        var first = Testimony.newBuilder().setSubject(subject.toString()).setGeneration(1);
+        assertThat(isRefused(first.setCounter(1))).isFalse();
+
+        assertThat(recall(protocol, subject, 2)).isPresent();
+
+        assertThat(isRefused(first.setCounter(2))).isTrue();
+    }
+
+    @Test
+    void aWitnessKeepsTheStrongestPromiseThatItHasHeard() {
+        NodeId subject = aPeerOtherThan(List.of());
+        var testimony = Testimony.newBuilder().setSubject(subject.toString()).addReplicas(acknowledged(7));
+        assertThat(isRefused(testimony.setProcess(1).setCounter(1))).isFalse();
+        testimony.setReplicas(0, Promises.none(1).toBuilder().setTerm(1));
+        assertThat(isRefused(testimony.setProcess(2).setStartedFrom(1).setCounter(2)))
+                .isFalse();
+
+        assertThat(recall(protocol, subject, 0).orElseThrow().getPromisedList())
+                .anyMatch(promise -> Promises.isBroken(promise, acknowledged(6)));
+    }
+
+    @Test
+    void aReplicaThatLacksAnEntryOfAnEarlierTermSupportsNobodyWhoLacksItToo() {
+        startAndChooseWitnesses();
+        protocol.promise(acknowledged(7));
+        node.runFor(SYNC);
+        Progress inALaterTerm =
+                Promises.none(1).toBuilder().setTerm(2).setLastIndex(7).build();
+        WitnessProtocol first = restart(List.of(inALaterTerm));
+        first.promise(inALaterTerm);
+        node.runFor(A_WHILE);
+
+        WitnessProtocol second =
+                restart(List.of(inALaterTerm.toBuilder().setLastIndex(6).build()));
+        node.runFor(A_WHILE);
+
+        assertThat(second.isCleared()).isTrue();
+        assertThat(second.maySupport(GroupId.of(1), new LogPosition(1, 6))).isFalse();
+        assertThat(second.maySupport(GroupId.of(1), new LogPosition(1, 7))).isTrue();
+    }
+
+    @Test
+    void aReplicaThatItsPeersClearKeepsOutOfTheirTermsAndSupportsNoShorterLog() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        GroupId group = GroupId.of(1);
+        Progress own = acknowledged(5).toBuilder()
+                .addAllVoters(Stream.of(0, 1, 2).map(i -> nodeId(i).toString()).toList())
+                .build();
+        Progress peer = own.toBuilder().setTerm(3).setLastTerm(2).setLastIndex(9).build();
+        node.peersReplica = peer.toBuilder().addVoters(nodeId(3).toString()).build();
+        long counter = protocol.counter();
+
+        node.isReachable = Set.of(nodeId(1), nodeId(2))::contains;
+        WitnessProtocol rebooted = reboot(List.of(own));
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared(group)).as("a voter that joined meanwhile is silent").isFalse();
+
+        node.isReachable = Set.of(nodeId(1), nodeId(2), nodeId(3))::contains;
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared(group)).isTrue();
+        assertThat(rebooted.isVouchedFor()).isTrue();
+        assertThat(rebooted.lastDoubtfulTerm(group)).isEqualTo(3);
+        assertThat(rebooted.maySupport(group, new LogPosition(2, 8))).isFalse();
+        assertThat(rebooted.maySupport(group, new LogPosition(2, 9))).isTrue();
+        assertThat(rebooted.isCleared(GroupId.of(2))).isFalse();
+        assertThat(rebooted.counter()).as("the absent must still be able to judge it").isEqualTo(counter);
+        assertThat(restart(List.of(own)).isCleared(group)).isFalse();
+    }
+
+    @Test
+    void witnessesThatWereLongAbsentCountAsSoonAsTheyReturn() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        node.isReachable = Set.of(nodeId(1), nodeId(2), nodeId(3))::contains;
+        node.runFor(Duration.ofSeconds(40));
+        assertThat(protocol.confirmedWitnesses()).hasSize(3);
+
+        node.isReachable = Set.of(nodeId(1), nodeId(4), nodeId(5))::contains;
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(protocol.isVouchedFor()).isTrue();
     }
 
     @Test
@@ -74,18 +226,18 @@ class WitnessProtocolTest {
     }
 
     @Test
-    void everybodyIsToldOfTheRoundsThatAWitnessWhoCouldProveDowntimeHasMissed() {
+    void aRoundGoesOnlyToAWriteQuorumUntilItIsOverdue() {
         node.map = Members.founded(9, 3);
         protocol.startWithNewDisk();
         node.runFor(A_WHILE.plus(BETWEEN_ROUNDS));
         List<NodeId> primaries = toldOfTheLastRound();
-        assertThat(primaries).hasSize(3);
+        assertThat(primaries).hasSize(2);
 
-        node.isReachable = Predicate.not(primaries.getFirst()::equals);
-        for (int second = 0; second < 3; second++) {
-            node.runFor(Duration.ofSeconds(1));
-            assertThat(toldOfTheLastRound()).hasSize(7);
-        }
+        node.isReachable = Predicate.not(Set.copyOf(primaries)::contains);
+        long round = protocol.promise(acknowledged(7));
+        node.runFor(Duration.ofMillis(110));
+        assertThat(protocol.isConfirmed(round)).isTrue();
+        assertThat(toldOfTheLastRound()).hasSize(6);
     }
 
     @ParameterizedTest
@@ -97,7 +249,7 @@ class WitnessProtocolTest {
         node.isReachable = Predicate.not(Set.of(nodeId(1), nodeId(4), nodeId(7))::contains);
         node.runFor(Duration.ofSeconds(seconds));
 
-        WitnessProtocol restarted = restart();
+        WitnessProtocol restarted = reboot(List.of());
         node.runFor(A_WHILE);
         assertThat(restarted.isVouchedFor()).isEqualTo(starts);
 
@@ -181,23 +333,46 @@ class WitnessProtocolTest {
         return protocol.confirmedWitnesses();
     }
 
-    private WitnessProtocol restart() {
+    private static Progress acknowledged(long index) {
+        return Promises.none(1).toBuilder()
+                .setTerm(1)
+                .setAcknowledged(index)
+                .setHeldTerm(1)
+                .setHeldIndex(index)
+                .setLastIndex(index)
+                .build();
+    }
+
+    private Optional<Recollection> recall(WitnessProtocol witness, NodeId asker, long generation) {
+        var replies = new ArrayList<Optional<Recollection>>();
+        witness.service()
+                .recall(asker, RecallRequest.newBuilder().setGeneration(generation).build(), replies::add);
+        node.runFor(SYNC.multipliedBy(3));
+        return replies.getFirst();
+    }
+
+    private WitnessProtocol reboot(List<Progress> found) {
+        node.bootFile = Optional.empty();
+        return restart(found);
+    }
+
+    private WitnessProtocol restart(List<Progress> found) {
         node.events.clear();
         var restarted = new WitnessProtocol(node);
-        restarted.startAfterRestart(List.of());
+        restarted.startAfterRestart(found);
         return restarted;
     }
 
     private boolean isRefused(Testimony.Builder testimony) {
         var replies = new ArrayList<Optional<Witnessed>>();
         protocol.service().testify(Testify.newBuilder().setTestimony(testimony).build(), A_WHILE, replies::add);
-        node.runFor(SYNC);
+        node.runFor(SYNC.multipliedBy(2));
         return replies.getFirst().orElseThrow().getIsOldCopy();
     }
 
     private List<NodeId> toldOfTheLastRound() {
         return node.lastTold.entrySet().stream()
-                .filter(each -> each.getValue() == protocol.counter())
+                .filter(each -> each.getValue().equals(Collections.max(node.lastTold.values())))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -222,12 +397,13 @@ class WitnessProtocolTest {
                 new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
         ClusterMap map = Members.founded(60, 6);
         Predicate<NodeId> isReachable = _ -> true;
-        Predicate<NodeId> provesDowntime = _ -> false;
+        Progress peersReplica = Promises.none(1);
+        Optional<byte[]> bootFile = Optional.empty();
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
         int relayed;
 
-        private final Map<String, byte[]> files = new HashMap<>();
+        final Map<String, byte[]> files = new HashMap<>();
         private long now;
         private long order;
         private long diskBusyUntil;
@@ -254,7 +430,7 @@ class WitnessProtocolTest {
 
         @Override
         public List<Progress> replicas() {
-            return List.of();
+            return List.of(Promises.none(1));
         }
 
         @Override
@@ -282,7 +458,7 @@ class WitnessProtocolTest {
             relayed += request.getPassTo().isEmpty() ? 0 : 1;
             Address witness = request.getPassTo().isEmpty() ? to : Address.parse(request.getPassTo());
             if (isReachable.test(memberAt(to))) {
-                lastTold.put(memberAt(witness), request.getTestimony().getCounter());
+                lastTold.put(memberAt(witness), request.getTestimony().getRound());
             }
             var reply = Witnessed.newBuilder()
                     .setWitness(memberAt(witness).toString())
@@ -294,14 +470,28 @@ class WitnessProtocolTest {
         public void recall(
                 Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
             var reply = Recollection.newBuilder()
-                    .setNode(memberAt(to).toString())
-                    .setProvesDowntime(provesDowntime.test(memberAt(to)));
+                    .setNode(memberAt(to).toString()).addOwn(peersReplica);
             answer(to, timeout, reply.build(), onReply);
         }
 
         @Override
-        public void probePort(Address at, Duration timeout, Runnable onClosed) {
-            // No port is ever closed.
+        public List<Address> seeds() {
+            return List.of();
+        }
+
+        @Override
+        public int randomInt() {
+            return 0;
+        }
+
+        @Override
+        public Optional<byte[]> readBootFile() {
+            return bootFile;
+        }
+
+        @Override
+        public void writeBootFile(byte[] value) {
+            bootFile = Optional.of(value);
         }
 
         @Override

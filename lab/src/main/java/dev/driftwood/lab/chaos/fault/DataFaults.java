@@ -43,9 +43,9 @@ final class DataFaults {
     static void oldDisk(Scene scene) {
         scene.take(scene.storage()).ifPresent(node -> {
             Path copy = node.copyData();
-            scene.hold(5, 8);
+            letTheCopyAge(scene);
             scene.impair(List.of(node), () -> {
-                scene.stage().kill(node);
+                stopWithOrWithoutAReboot(scene, node);
                 restore(node, copy);
                 returnAndSettle(scene, node);
             });
@@ -66,8 +66,8 @@ final class DataFaults {
         scene.impair(holders, () -> {
             stage.kill(c);
             Path copy = b.copyData();
-            scene.hold(6, 8);
-            stage.kill(b);
+            letTheCopyAge(scene);
+            stopWithOrWithoutAReboot(scene, b);
             a.pause();
             restore(b, copy);
             if (scene.random().nextInt(3) == 0) {
@@ -105,6 +105,17 @@ final class DataFaults {
         return scene.stage().nodes().stream()
                 .filter(node -> node.role() == Role.STORAGE)
                 .limit(1);
+    }
+
+    static void letTheCopyAge(Scene scene) {
+        scene.hold(0, scene.random().nextBoolean() ? 0.2 : 8);
+    }
+
+    static void stopWithOrWithoutAReboot(Scene scene, LabNode node) {
+        scene.stage().kill(node);
+        if (scene.random().nextBoolean()) {
+            node.powerOff();
+        }
     }
 
     static void returnAndSettle(Scene scene, LabNode node) {

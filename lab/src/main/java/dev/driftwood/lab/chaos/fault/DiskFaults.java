@@ -70,6 +70,7 @@ final class DiskFaults {
         stage.diskOf(node).cutPower();
         node.kill();
         stage.diskOf(node).restorePower();
+        node.powerOff();
     }
 
     private static void blackOut(Scene scene, List<LabNode> nodes) {

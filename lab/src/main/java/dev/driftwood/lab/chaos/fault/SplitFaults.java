@@ -96,9 +96,9 @@ final class SplitFaults {
         LabNode node = scene.holdersOf(key).getLast();
         Path copy = node.copyData();
         split(scene, key);
-        scene.hold(5, 6);
+        DataFaults.letTheCopyAge(scene);
         scene.impair(List.of(node), () -> {
-            scene.stage().kill(node);
+            DataFaults.stopWithOrWithoutAReboot(scene, node);
             DataFaults.restore(node, copy);
             DataFaults.returnAndSettle(scene, node);
         });

@@ -1,0 +1,211 @@
+package dev.driftwood.cluster.consensus;
+
+import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.FileTree;
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.identity.BootFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node may do without after its process has restarted, and after its machine has. */
+class RebootsTest {
+    /** Long enough to be cleared and to win an election, for a replica that was going to. */
+    private static final Duration LIMBO = Duration.ofSeconds(4);
+
+    /** A replica that waits for its witnesses does so for ever, so a longer wait would show no more. */
+    private static final Duration TIME_TO_SERVE = Duration.ofSeconds(15);
+
+    @TempDir
+    Path folder;
+
+    /** The other node of the shard and the fourth node are up, and only those who know better are not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyFromJustBeforeAWriteNeverServes(boolean reboots) throws Exception {
+        try (var cluster = fourNodes()) {
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            leader.append("first");
+            cluster.node(2).stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.append("second");
+            cluster.close();
+            if (reboots) {
+                cluster.cutPower();
+            }
+            restore(node, copy);
+
+            cluster.node(2).start();
+            node.start();
+            assertStaysSilent(node);
+            cluster.node(3).start();
+
+            cluster.runUntil(node::hasRetired);
+            assertThat(leader.start().items()).containsExactly("first", "second");
+        }
+    }
+
+    @Test
+    void aWriteThatNoThirdNodeHasHeardOfIsNotConfirmed() throws Exception {
+        try (var cluster = fourNodes()) {
+            Node leader = cluster.node(0);
+            leader.append("first");
+            cluster.node(2).stop();
+            cluster.node(3).stop();
+
+            assertThatCode(() -> leader.append("second", Duration.ofSeconds(2))).isInstanceOf(GroupFailure.class);
+        }
+    }
+
+    @Test
+    void aMachineThatRemembersItsDiskDoesNotServeOnceACopyHasRunOnAnother() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node behind = cluster.node(2);
+            leader.append("first");
+            node.stop();
+            Path disk = copy(node.folder, folder.resolve("copy"));
+            Path bootFile = BootFile.pathOf(node.id().toString());
+            byte[] memory = Files.readAllBytes(bootFile);
+
+            node.powerOff();
+            cluster.runUntil(node.start().groups()::isReady);
+            behind.stop();
+            leader.append("second");
+            cluster.close();
+
+            restore(node, disk);
+            Files.write(bootFile, memory);
+            behind.start();
+            node.start();
+
+            cluster.runUntil(node::hasRetired);
+            assertThat(leader.start().items()).containsExactly("first", "second");
+        }
+    }
+
+    @Test
+    void aDiskThatNamesNoWitnessesWaitsForEverySeed() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            cluster.settle();
+            Node node = cluster.node(0);
+            node.append("first");
+            node.powerOff();
+            Node seed = cluster.startAnother();
+            seed.stop();
+            node.seeds = List.of(node.address(), seed.address());
+
+            assertStaysSilent(node.start());
+
+            seed.start();
+            assertThat(node.items()).containsExactly("first");
+        }
+    }
+
+    @Test
+    void disksThatWereAllPutBackAreKeptUntilAnOperatorTrustsThem() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            List<Node> nodes = List.of(cluster.node(0), cluster.node(1), cluster.node(2));
+            cluster.node(0).append("first");
+            cluster.close();
+            for (Node node : nodes) {
+                copy(node.folder, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+            cluster.runUntil(() -> nodes.stream().allMatch(node -> node.groups().isReady()));
+            cluster.close();
+            for (Node node : nodes) {
+                restore(node, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+            assertStaysSilent(cluster.node(0));
+
+            cluster.runUntil(() -> nodes.stream().allMatch(node -> node.groups().isWaitingForWitnesses()));
+            nodes.forEach(node -> node.groups().witnesses().trustDisk());
+
+            assertThat(cluster.node(0).items()).containsExactly("first");
+            assertThat(nodes).noneMatch(Node::hasRetired);
+        }
+    }
+
+    @Test
+    void aShardWithAllItsReplicasServesAfterAPowerCutHoweverManyOthersAreAway() throws Exception {
+        try (var cluster = new TestCluster(folder, 5)) {
+            cluster.foundAnotherShard(cluster.node(0), cluster.node(3), cluster.node(4));
+            cluster.foundAnotherShard(cluster.node(1), cluster.node(3), cluster.node(4));
+            cluster.foundAnotherShard(cluster.node(2), cluster.node(3), cluster.node(4));
+            List<Node> holders = List.of(cluster.node(0), cluster.node(1), cluster.node(2));
+            cluster.runUntil(() -> holders.stream().allMatch(node -> node.witnesses().size() == 4));
+            cluster.settle();
+            cluster.node(0).append("first");
+            cluster.cutPower();
+
+            for (Node node : holders) {
+                node.start();
+            }
+
+            cluster.runUntil(() -> holders.stream().allMatch(node -> node.replica().isPresent()));
+            cluster.settle();
+            cluster.node(1).append("second");
+            assertThat(cluster.node(2).items()).containsExactly("first", "second");
+            assertThat(holders).allMatch(node -> node.groups().replicas().size() == 1);
+
+            cluster.node(3).start();
+            cluster.runUntil(() -> holders.stream().allMatch(node -> node.groups().isReady()));
+            assertThat(holders).noneMatch(Node::hasRetired);
+        }
+    }
+
+    @Test
+    void theLastCopyCanBeRevivedAfterItsDiskWasTrusted() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(0);
+            survivor.append("first");
+            cluster.node(1).stop();
+            cluster.node(2).stop();
+            cluster.runUntil(survivor.groups().witnesses()::trustDisk);
+
+            survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TIME_TO_SERVE));
+
+            assertThat(survivor.items()).containsExactly("first");
+        }
+    }
+
+    private TestCluster fourNodes() throws IOException {
+        var cluster = new TestCluster(folder, 4);
+        cluster.spreadShardsOverFourNodes();
+        cluster.settle();
+        return cluster;
+    }
+
+    private static void restore(Node node, Path copy) throws IOException {
+        FileTree.delete(node.folder);
+        copy(copy, node.folder);
+    }
+
+    private static void assertStaysSilent(Node node) {
+        await("the disk stays silent")
+                .atMost(TestCluster.PATIENCE)
+                .during(LIMBO)
+                .until(() -> node.replica().isEmpty() && !node.hasRetired());
+    }
+}
