@@ -81,7 +81,8 @@ public final class Gates {
     public static <T> T betweenMessages(Replica replica, Supplier<T> task) {
         var result = new ArrayList<T>();
         ((LocalReplica) replica).raft().shutOutPeersIf(() -> !result.add(task.get()));
-        return result.getFirst();
+        // A gate that is shut already does not run it, and lets nothing pass.
+        return result.isEmpty() ? task.get() : result.getFirst();
     }
 
     /** Has the log begin after the state, so that a newcomer needs a snapshot. */
