@@ -165,7 +165,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */
     public boolean isReady() {
-        return (host.witnesses().isCleared() && host.witnesses().isVouchedFor()) || !host.witnesses().needsWitnesses();
+        return (host.witnesses().isCleared() && host.witnesses().isVouchedFor())
+                || !host.witnesses().needsWitnesses();
     }
 
     @Override

@@ -153,7 +153,8 @@ class RebootsTest {
             cluster.foundAnotherShard(cluster.node(1), cluster.node(3), cluster.node(4));
             cluster.foundAnotherShard(cluster.node(2), cluster.node(3), cluster.node(4));
             List<Node> holders = List.of(cluster.node(0), cluster.node(1), cluster.node(2));
-            cluster.runUntil(() -> holders.stream().allMatch(node -> node.witnesses().size() == 4));
+            cluster.runUntil(
+                    () -> holders.stream().allMatch(node -> node.witnesses().size() == 4));
             cluster.settle();
             cluster.node(0).append("first");
             cluster.cutPower();
@@ -162,14 +163,16 @@ class RebootsTest {
                 node.start();
             }
 
-            cluster.runUntil(() -> holders.stream().allMatch(node -> node.replica().isPresent()));
+            cluster.runUntil(
+                    () -> holders.stream().allMatch(node -> node.replica().isPresent()));
             cluster.settle();
             cluster.node(1).append("second");
             assertThat(cluster.node(2).items()).containsExactly("first", "second");
             assertThat(holders).allMatch(node -> node.groups().replicas().size() == 1);
 
             cluster.node(3).start();
-            cluster.runUntil(() -> holders.stream().allMatch(node -> node.groups().isReady()));
+            cluster.runUntil(
+                    () -> holders.stream().allMatch(node -> node.groups().isReady()));
             assertThat(holders).noneMatch(Node::hasRetired);
         }
     }

@@ -109,7 +109,10 @@ class PowerCutTest {
             client = back.getFirst().client();
             object = IntStream.range(0, 1000)
                     .mapToObj(i -> "photos/" + i)
-                    .filter(name -> client.replicas(name).nodes().stream().filter(names::contains).count() == 1)
+                    .filter(name -> client.replicas(name).nodes().stream()
+                                    .filter(names::contains)
+                                    .count()
+                            == 1)
                     .findFirst()
                     .orElseThrow();
             Retrying.untilOk(Operator.PATIENCE, () -> client.createBucket("photos"));

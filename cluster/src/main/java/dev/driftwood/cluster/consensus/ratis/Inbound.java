@@ -172,7 +172,8 @@ final class Inbound {
             }
             if (appended.getResult() == AppendResult.SUCCESS) {
                 // A heartbeat's reply acknowledges earlier entries too.
-                long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+                long previous =
+                        request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
                 promise.set(standing.acknowledge(
                         request.getLeaderTerm(), hasEntries ? appended.getMatchIndex() : previous));
             }

@@ -139,7 +139,8 @@ public final class Raft implements AutoCloseable {
 
     /** Whether all that it has committed may count, which a sole voter has no peer's reply to wait for. */
     public boolean awaitCommitsWitnessed(long term) {
-        return standing.awaitWitnessed(standing.acknowledge(term, division.getRaftLog().getLastCommittedIndex()));
+        return standing.awaitWitnessed(
+                standing.acknowledge(term, division.getRaftLog().getLastCommittedIndex()));
     }
 
     public Optional<NodeId> leader() {

@@ -102,7 +102,8 @@ final class Standing {
         Deadline deadline = Deadline.after(FLUSH_TIMEOUT);
         Duration poll = FIRST_FLUSH_POLL;
         try {
-            // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they arrive.
+            // Only a leader's own entries can still be on their way to the disk, and Ratis does not say when they
+            // arrive.
             while (Math.max(entries.getFlushIndex(), state.applied().getIndex()) < index) {
                 if (!deadline.pause(poll)) {
                     return Optional.empty();

@@ -108,7 +108,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
         Set<NodeId> gone = request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
         host.witnesses().giveUpOn(gone);
-        BooleanSupplier isReady = () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
+        BooleanSupplier isReady =
+                () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
         deadline.await(isReady);
         if (!isReady.getAsBoolean()) {
             throw new CallFailed.Refused("no witnesses vouch for this disk");

@@ -45,7 +45,8 @@ final class BootRecord {
                         .filter(last -> last.getGeneration() > ledger.getGeneration()
                                 || last.getCounter() > ledger.getCounter())
                         .isPresent()
-                || witnessed.entrySet().stream().anyMatch(each -> each.getValue() > writesOf.applyAsLong(each.getKey()));
+                || witnessed.entrySet().stream()
+                        .anyMatch(each -> each.getValue() > writesOf.applyAsLong(each.getKey()));
     }
 
     synchronized void noteRound(Testimony round) {

@@ -58,7 +58,12 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
 
     private volatile boolean isOpen = true;
 
-    NodeEnvironment(Identity identity, Transport transport, MapCache maps, List<Address> seeds, Supplier<List<Progress>> replicas)
+    NodeEnvironment(
+            Identity identity,
+            Transport transport,
+            MapCache maps,
+            List<Address> seeds,
+            Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
         this.transport = transport;
@@ -83,8 +88,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
                         reply -> service.testify(request, caller.deadline().remaining(), reply), caller.deadline()));
         transport.serve(
                 RECALL,
-                (request, caller) -> answer(
-                        reply -> service.recall(caller.node(), request, reply), caller.deadline()));
+                (request, caller) -> answer(reply -> service.recall(caller.node(), request, reply), caller.deadline()));
     }
 
     boolean isOpen() {
@@ -237,7 +241,8 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
             Thread.currentThread().interrupt();
         }
         return reply.getNow(Optional.empty())
-                .orElseThrow(() -> new CallFailed.Refused("this node is closing, has an old disk, or cannot reach that witness"));
+                .orElseThrow(() ->
+                        new CallFailed.Refused("this node is closing, has an old disk, or cannot reach that witness"));
     }
 
     private void callBack(Runnable task) {

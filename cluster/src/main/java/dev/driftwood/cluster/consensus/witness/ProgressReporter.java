@@ -282,7 +282,8 @@ final class ProgressReporter {
         running.forEach(replica -> kept.add(replica.getGroup()));
         node.map().groupsOn(node.self()).forEach(group -> kept.add(group.id().value()));
         promises.entrySet()
-                .removeIf(each -> !kept.contains(each.getKey()) && each.getValue().round() <= confirmedRound);
+                .removeIf(
+                        each -> !kept.contains(each.getKey()) && each.getValue().round() <= confirmedRound);
     }
 
     /** A candidate is present once it answers, and remains so until it has been silent for long. */
@@ -328,8 +329,8 @@ final class ProgressReporter {
     private synchronized void send(Round round, Testimony testimony) {
         isPreparing = false;
         syncedConfiguration = round.configuration();
-        boolean isForAll = !unconfirmed.isEmpty()
-                || !round.configuration().outgoing().isEmpty();
+        boolean isForAll =
+                !unconfirmed.isEmpty() || !round.configuration().outgoing().isEmpty();
         latest = new Announcement(
                 testimony,
                 round.configuration(),
@@ -405,7 +406,11 @@ final class ProgressReporter {
                     .formatted(witness, reply.orElseThrow().getCounter()));
         } else {
             // Another member may have taken the witness's address.
-            finish(witness, route, round, reply.filter(answer -> answer.getWitness().equals(witness.toString())));
+            finish(
+                    witness,
+                    route,
+                    round,
+                    reply.filter(answer -> answer.getWitness().equals(witness.toString())));
         }
     }
 

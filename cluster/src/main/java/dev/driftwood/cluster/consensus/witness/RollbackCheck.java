@@ -73,7 +73,12 @@ final class RollbackCheck {
 
     /** The counter, witnesses and replicas are as they were found on the disk. */
     RollbackCheck(
-            WitnessEnvironment node, long counter, long generation, WitnessQuorum named, List<Progress> replicas, boolean isKnownOld) {
+            WitnessEnvironment node,
+            long counter,
+            long generation,
+            WitnessQuorum named,
+            List<Progress> replicas,
+            boolean isKnownOld) {
         this.node = node;
         this.counter = counter;
         this.named = named;

@@ -25,7 +25,8 @@ record WitnessConfiguration(WitnessQuorum current, WitnessQuorum outgoing, List<
 
     Ledger encode(long generation, long counter) {
         return Ledger.newBuilder()
-                .setGeneration(generation).setCounter(counter)
+                .setGeneration(generation)
+                .setCounter(counter)
                 .setCurrent(current.encode())
                 .setOutgoing(outgoing.encode())
                 .build();

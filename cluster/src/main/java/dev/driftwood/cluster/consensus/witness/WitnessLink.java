@@ -98,8 +98,6 @@ final class WitnessLink {
     /** The relay is used only while it is needed, so its last answer counts only until a later round goes without it. */
     boolean isAnsweringByEitherRoute(long now) {
         return isAnswering(now)
-                || (relayed.confirmedRound > 0
-                        && relayed.confirmedRound >= direct.sentRound
-                        && relayed.isWorking(now));
+                || (relayed.confirmedRound > 0 && relayed.confirmedRound >= direct.sentRound && relayed.isWorking(now));
     }
 }

@@ -229,7 +229,8 @@ public final class WitnessProtocol {
     }
 
     private RollbackCheck checkOf(List<Progress> found) {
-        return new RollbackCheck(node, reporter.counter(), reporter.generation(), reporter.witnesses(), found, isKnownOld);
+        return new RollbackCheck(
+                node, reporter.counter(), reporter.generation(), reporter.witnesses(), found, isKnownOld);
     }
 
     /**
@@ -245,7 +246,8 @@ public final class WitnessProtocol {
             switch (verdict) {
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
                 case RollbackCheck.Cleared(var promised) when !isKnownOld -> clear(promised, 0);
-                case RollbackCheck.Cleared(var promised) when !promised.isEmpty() && !isTrustedByOperator ->
+                case RollbackCheck.Cleared(var promised)
+                when !promised.isEmpty() && !isTrustedByOperator ->
                     node.retire("its disk is an old copy. This machine remembers more");
                 case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
                 case RollbackCheck.Undecided(var silent, var byPeers) -> {

@@ -57,8 +57,10 @@ record WitnessQuorum(SortedMap<NodeId, Address> addresses, Set<NodeId> absent, i
 
     WitnessSet encode() {
         var saved = WitnessSet.newBuilder().setWriteQuorum(writeQuorum).setEpoch(epoch);
-        addresses.forEach((witness, address) ->
-                saved.addMembersBuilder().setNode(witness.toString()).setAddress(address.toString()).setIsAbsent(absent.contains(witness)));
+        addresses.forEach((witness, address) -> saved.addMembersBuilder()
+                .setNode(witness.toString())
+                .setAddress(address.toString())
+                .setIsAbsent(absent.contains(witness)));
         return saved.build();
     }
 

@@ -46,7 +46,12 @@ public final class Witnesses implements AutoCloseable {
     private boolean wasVouchedFor;
 
     /** Starts serving as a witness of others. {@code replicas} gives the progress of those that are running. */
-    public Witnesses(Identity identity, Transport transport, MapCache maps, List<Address> seeds, Supplier<List<Progress>> replicas)
+    public Witnesses(
+            Identity identity,
+            Transport transport,
+            MapCache maps,
+            List<Address> seeds,
+            Supplier<List<Progress>> replicas)
             throws IOException {
         this.identity = identity;
         this.node = new NodeEnvironment(identity, transport, maps, seeds, replicas);

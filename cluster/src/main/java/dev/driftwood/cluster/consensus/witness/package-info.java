@@ -5,4 +5,3 @@
  * and {@code Register} touch a real clock, network, disk or thread, so the rest also runs in the simulator.
  */
 package dev.driftwood.cluster.consensus.witness;
-

@@ -175,14 +175,17 @@ class WitnessProtocolTest {
         Progress own = acknowledged(5).toBuilder()
                 .addAllVoters(Stream.of(0, 1, 2).map(i -> nodeId(i).toString()).toList())
                 .build();
-        Progress peer = own.toBuilder().setTerm(3).setLastTerm(2).setLastIndex(9).build();
+        Progress peer =
+                own.toBuilder().setTerm(3).setLastTerm(2).setLastIndex(9).build();
         node.peersReplica = peer.toBuilder().addVoters(nodeId(3).toString()).build();
         long counter = protocol.counter();
 
         node.isReachable = Set.of(nodeId(1), nodeId(2))::contains;
         WitnessProtocol rebooted = reboot(List.of(own));
         node.runFor(A_WHILE);
-        assertThat(rebooted.isCleared(group)).as("a voter that joined meanwhile is silent").isFalse();
+        assertThat(rebooted.isCleared(group))
+                .as("a voter that joined meanwhile is silent")
+                .isFalse();
 
         node.isReachable = Set.of(nodeId(1), nodeId(2), nodeId(3))::contains;
         node.runFor(A_WHILE);
@@ -192,7 +195,9 @@ class WitnessProtocolTest {
         assertThat(rebooted.maySupport(group, new LogPosition(2, 8))).isFalse();
         assertThat(rebooted.maySupport(group, new LogPosition(2, 9))).isTrue();
         assertThat(rebooted.isCleared(GroupId.of(2))).isFalse();
-        assertThat(rebooted.counter()).as("the absent must still be able to judge it").isEqualTo(counter);
+        assertThat(rebooted.counter())
+                .as("the absent must still be able to judge it")
+                .isEqualTo(counter);
         assertThat(restart(List.of(own)).isCleared(group)).isFalse();
     }
 
@@ -346,7 +351,10 @@ class WitnessProtocolTest {
     private Optional<Recollection> recall(WitnessProtocol witness, NodeId asker, long generation) {
         var replies = new ArrayList<Optional<Recollection>>();
         witness.service()
-                .recall(asker, RecallRequest.newBuilder().setGeneration(generation).build(), replies::add);
+                .recall(
+                        asker,
+                        RecallRequest.newBuilder().setGeneration(generation).build(),
+                        replies::add);
         node.runFor(SYNC.multipliedBy(3));
         return replies.getFirst();
     }
@@ -469,8 +477,8 @@ class WitnessProtocolTest {
         @Override
         public void recall(
                 Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
-            var reply = Recollection.newBuilder()
-                    .setNode(memberAt(to).toString()).addOwn(peersReplica);
+            var reply =
+                    Recollection.newBuilder().setNode(memberAt(to).toString()).addOwn(peersReplica);
             answer(to, timeout, reply.build(), onReply);
         }
 
