@@ -79,6 +79,11 @@ final class BucketPasses implements BucketGate {
         }
 
         @Override
+        public long bucketId() {
+            return id;
+        }
+
+        @Override
         public Optional<SegmentRevision> admittedBy() {
             return Optional.of(revision);
         }
@@ -95,6 +100,11 @@ final class BucketPasses implements BucketGate {
     }
 
     private record SystemPass() implements Pass {
+        @Override
+        public long bucketId() {
+            return 0;
+        }
+
         @Override
         public Optional<SegmentRevision> admittedBy() {
             return Optional.empty();

@@ -4,6 +4,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -44,6 +45,15 @@ public interface ObjectStore extends ObjectCalls {
 
     /** Applies the mutation at most once, trying again through leader changes until the deadline. */
     WriteResult write(Mutation mutation, Deadline deadline);
+
+    /** Names a new multipart upload, and changes nothing. The upload counts as aborted after seven days of its shard's time. */
+    MultipartId beginMultipart(ObjectName name, Deadline deadline);
+
+    /** The version that completed the upload, or {@link WriteResult.Barred} if it was aborted, or nothing if it has not ended. */
+    Optional<WriteResult> endOfMultipart(MultipartId upload, Deadline deadline);
+
+    /** Aborts the upload unless it has ended, and returns how it ended. */
+    WriteResult abortMultipart(MultipartId upload, Deadline deadline);
 
     /**
      * Whether this node has a replica in which the key is absent or has a later version. It asks no other node, so it is

@@ -20,6 +20,7 @@ import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.meter.Count;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Listing;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -187,6 +188,21 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     @Override
     public WriteResult settle(ObjectName name, WriteId id, long mark, Deadline deadline) {
         return writer.settle(name, id, mark, deadline);
+    }
+
+    @Override
+    public MultipartId beginMultipart(ObjectName name, Deadline deadline) {
+        return writer.beginMultipart(name, deadline);
+    }
+
+    @Override
+    public Optional<WriteResult> endOfMultipart(MultipartId upload, Deadline deadline) {
+        return shards.endOf(upload, deadline);
+    }
+
+    @Override
+    public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
+        return writer.abortMultipart(upload, deadline);
     }
 
     @Override

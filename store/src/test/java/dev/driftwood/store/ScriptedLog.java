@@ -98,6 +98,10 @@ final class ScriptedLog {
         return applied;
     }
 
+    synchronized int rows() {
+        return table.size();
+    }
+
     synchronized int queries() {
         return queries;
     }

@@ -202,8 +202,9 @@ class WritingTest extends StoreScenario {
 
     @Test
     void differentContentsWithOneEtagAreNotConfused() throws IOException {
-        var request = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS, Optional.of("same"));
         for (int size = 2000; size < 2004; size++) {
+            var completion = new PutRequest.Completion(a.store().beginMultipart(NAME, deadline()), 0, "same");
+            var request = new PutRequest(NAME, Metadata.NONE, Condition.ALWAYS, Optional.of(completion));
             a.store().put(request, Channels.newChannel(new ByteArrayInputStream(random(size))), StoreRig.PATIENCE);
 
             assertThat(b.read(NAME)).isEqualTo(random(size));

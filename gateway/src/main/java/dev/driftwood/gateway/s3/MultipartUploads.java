@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Hashing;
 import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.auth.Caller;
@@ -9,17 +10,16 @@ import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -28,21 +28,15 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Multipart uploads. Completing one streams its parts into a single ordinary write, so the object appears whole or not
- * at all, and afterwards is like any other.
+ * at all, and afterwards is like any other. That write is also what ends the upload, so it cannot end twice.
  */
 final class MultipartUploads {
     static final String OBJECT_SIZE = "x-amz-mp-object-size";
 
-    private static final Logger log = LoggerFactory.getLogger(MultipartUploads.class);
     private static final long MIN_PART_BYTES = 5L << 20;
-
-    /** The note in an object's metadata that names the upload that made it. */
-    private static final String UPLOAD_ID = ObjectHeaders.NOTE_PREFIX + "upload";
 
     private static final XmlRequest.Schema COMPLETION = new XmlRequest.Schema(
             "CompleteMultipartUpload",
@@ -68,9 +62,10 @@ final class MultipartUploads {
     Response create(ObjectName name, Request request, Caller caller) throws RequestFailure {
         MultipartChecksums.requireSupported(request);
         Metadata metadata = ObjectHeaders.toMetadata(request);
-        storage.requireBucket(name.bucket(), Api.deadline());
+        Deadline deadline = Api.deadline();
+        Bucket bucket = storage.requireBucket(name.bucket(), deadline);
         return XmlDocument.about("InitiateMultipartUploadResult", name)
-                .add("UploadId", staging.create(name, metadata, caller))
+                .add("UploadId", staging.create(bucket, name, metadata, caller, deadline))
                 .toResponse();
     }
 
@@ -93,35 +88,29 @@ final class MultipartUploads {
         MultipartChecksums.requireSupported(request);
         List<NamedPart> named = namedParts(request);
         String etag = etagOf(named);
-        Optional<Upload> upload = staging.find(name, uploadId(request), caller);
-        if (upload.isEmpty()) {
-            // The client may be repeating a completion whose answer it never got. Matching the ETag alone would
-            // let anybody who may write test guesses at it.
-            ObjectVersion object = storage.store()
-                    .open(name, Api.deadline())
-                    .filter(current ->
-                            uploadId(request).equals(current.metadata().user().get(UPLOAD_ID)))
-                    .filter(current -> current.etag().equals(etag))
-                    .orElseThrow(Staging::noSuchUpload);
-            return completed(name, new WriteResult.Written(object.version(), object.size(), etag));
+        Upload upload;
+        List<Slice> parts;
+        try {
+            upload = staging.require(name, uploadId(request), caller);
+            parts = pin(upload, named);
+        } catch (RequestFailure missing) {
+            // Another send of this completion may have ended the upload, and removed its parts.
+            WriteResult end =
+                    staging.endOf(name, uploadId(request), Api.deadline()).orElseThrow(() -> missing);
+            return completed(name, etag, Storage.written(name, end));
         }
-        List<Slice> parts = pin(upload.get(), named);
         requireAnnouncedSize(request, parts);
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
-        var put = new PutRequest(name, metadataOf(upload.get()), condition, Optional.of(etag));
+        var completion = new PutRequest.Completion(Staging.parse(upload.id()), upload.bucketId(), etag);
+        var put = new PutRequest(name, upload.metadata(), condition, Optional.of(completion));
         WriteResult.Written written = storage.join(put, parts, checksums::verifying);
-        try {
-            staging.remove(upload.get(), parts.stream().map(Slice::object));
-        } catch (StoreException e) {
-            log.info("{} is saved, and its parts are left to the sweep: {}", name, e.getMessage());
-        }
-        return completed(name, written);
+        staging.remove(upload, () -> parts.stream().map(Slice::object));
+        return completed(name, etag, written);
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
-        Upload upload = staging.require(name, uploadId(request), caller);
-        staging.remove(upload, staging.parts(upload, 0));
+        staging.abort(name, uploadId(request), caller);
         return Response.empty(204);
     }
 
@@ -172,12 +161,6 @@ final class MultipartUploads {
         }
     }
 
-    private static Metadata metadataOf(Upload upload) {
-        var fields = new HashMap<>(upload.metadata().user());
-        fields.put(UPLOAD_ID, upload.id());
-        return new Metadata(upload.metadata().contentType(), fields);
-    }
-
     /** S3's rule: the MD5 of the parts' MD5s, and their number. */
     private static String etagOf(List<NamedPart> parts) {
         MessageDigest md5 = Hashing.MD5.begin();
@@ -185,7 +168,11 @@ final class MultipartUploads {
         return HexFormat.of().formatHex(md5.digest()) + "-" + parts.size();
     }
 
-    private static Response completed(ObjectName name, WriteResult.Written written) {
+    /** The upload may have been completed by another request, from other parts. */
+    private static Response completed(ObjectName name, String etag, WriteResult.Written written) throws RequestFailure {
+        if (!written.etag().equals(etag)) {
+            throw Staging.noSuchUpload();
+        }
         Response response = XmlDocument.about("CompleteMultipartUploadResult", name)
                 .add("ETag", EntityTags.quote(written.etag()))
                 .toResponse();

@@ -1,17 +1,22 @@
 package dev.driftwood.gateway.s3;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -20,9 +25,12 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,54 +40,87 @@ import org.slf4j.LoggerFactory;
  * write, any node can take the next one, and no gateway remembers anything.
  *
  * <pre>
- * uploads/1/ID          empty; its metadata is the target's, with the notes ":target" and ":creator"
+ * uploads/1/ID          empty; its metadata is the target's, with the notes ":target", ":bucket" and ":creator"
  * uploads/1/ID/00001    a part
  * </pre>
  *
- * An id starts with its creation time in hex, so the uploads that were abandoned sort first.
+ * An id is four numbers in hex: the time of its creation, which only orders listings, and a {@link MultipartId}. The shard of
+ * the target alone says whether the upload has ended. What is kept here is removed afterwards, and means nothing from then on.
  */
 final class Staging {
     static final int MAX_PARTS = 10_000;
-    static final Duration LIFETIME = Duration.ofDays(7);
 
     private static final Logger log = LoggerFactory.getLogger(Staging.class);
     private static final Duration SWEEP_INTERVAL = Duration.ofHours(6);
+    private static final int DIGITS_PER_NUMBER = 16;
+    private static final int ID_DIGITS = 4 * DIGITS_PER_NUMBER;
     private static final String PREFIX = "uploads/1/";
     private static final String TARGET = ObjectHeaders.NOTE_PREFIX + "target";
+    private static final String BUCKET = ObjectHeaders.NOTE_PREFIX + "bucket";
     private static final String CREATOR = ObjectHeaders.NOTE_PREFIX + "creator";
 
     private final ObjectStore store;
     private final InstantSource clock;
-    private final AtomicReference<Instant> nextSweep = new AtomicReference<>(Instant.MIN);
+    private final AtomicReference<Instant> lastSweep = new AtomicReference<>(Instant.EPOCH);
 
     Staging(ObjectStore store, InstantSource clock) {
         this.store = store;
         this.clock = clock;
     }
 
-    String create(ObjectName target, Metadata metadata, Caller creator) throws RequestFailure {
+    String create(Bucket bucket, ObjectName target, Metadata metadata, Caller creator, Deadline deadline)
+            throws RequestFailure {
         sweepIfDue();
-        String id = idPrefixAt(clock.instant()) + UUID.randomUUID().toString().replace("-", "");
+        String id = format(clock.instant(), store.beginMultipart(target, deadline));
         var fields = new HashMap<>(metadata.user());
         fields.put(TARGET, target.toString());
+        fields.put(BUCKET, Long.toString(bucket.id()));
         fields.put(CREATOR, creator.accessKey());
         var name = ObjectName.system(PREFIX + id);
         var put = new Mutation.Put(
                 name, ByteString.EMPTY, new Metadata(metadata.contentType(), fields), Condition.ALWAYS);
-        Storage.written(name, store.write(put, Api.deadline()));
+        Storage.written(name, store.write(put, deadline));
         return id;
     }
 
-    Optional<Upload> find(ObjectName target, String id, Caller caller) {
-        return id.matches("[0-9a-f]{48}")
-                ? store.open(ObjectName.system(PREFIX + id), Api.deadline())
+    /** An upload that has not ended. */
+    Upload require(ObjectName target, String id, Caller caller) throws RequestFailure {
+        Deadline deadline = Api.deadline();
+        return find(target, id, caller, deadline)
+                .filter(_ -> endOf(target, id, deadline).isEmpty())
+                .orElseThrow(Staging::noSuchUpload);
+    }
+
+    private Optional<Upload> find(ObjectName target, String id, Caller caller, Deadline deadline)
+            throws RequestFailure {
+        Bucket bucket =
+                store.bucket(target.bucket(), deadline).orElseThrow(() -> Storage.noSuchBucket(target.bucket()));
+        return isId(id)
+                ? store.open(ObjectName.system(PREFIX + id), deadline)
                         .map(Staging::toUpload)
-                        .filter(upload -> upload.target().equals(target) && upload.isVisibleTo(caller))
+                        .filter(upload -> upload.target().equals(target) && upload.bucketId() == bucket.id())
+                        .filter(upload -> upload.isVisibleTo(caller))
                 : Optional.empty();
     }
 
-    Upload require(ObjectName target, String id, Caller caller) throws RequestFailure {
-        return find(target, id, caller).orElseThrow(Staging::noSuchUpload);
+    /** Nothing if the upload has not ended, or if the id names none of this object. */
+    Optional<WriteResult> endOf(ObjectName target, String id, Deadline deadline) {
+        return isId(id) && parse(id).key().equals(target.hash())
+                ? store.endOfMultipart(parse(id), deadline)
+                : Optional.empty();
+    }
+
+    boolean hasEnded(String id) {
+        return store.endOfMultipart(parse(id), Api.deadline()).isPresent();
+    }
+
+    void abort(ObjectName target, String id, Caller caller) throws RequestFailure {
+        Deadline deadline = Api.deadline();
+        Upload upload = find(target, id, caller, deadline).orElseThrow(Staging::noSuchUpload);
+        if (store.abortMultipart(parse(id), deadline) instanceof WriteResult.Written) {
+            throw noSuchUpload();
+        }
+        remove(upload, () -> parts(upload, 0));
     }
 
     static RequestFailure noSuchUpload() {
@@ -106,26 +147,38 @@ final class Staging {
         return scan(PREFIX, "/", PREFIX + afterId).map(Staging::toUpload);
     }
 
-    /** Ends an upload. Parts that stay behind, because they were not named or arrive late, are swept in the end. */
-    void remove(Upload upload, Stream<ObjectVersion> parts) {
-        delete(ObjectName.system(PREFIX + upload.id()));
-        deleteAll(parts);
+    /** For an upload that has ended. Parts that stay behind, as those that were not named do, are swept in the end. */
+    void remove(Upload upload, Supplier<Stream<ObjectVersion>> parts) {
+        try {
+            delete(ObjectName.system(PREFIX + upload.id()));
+            deleteAll(parts.get());
+        } catch (StoreException e) {
+            log.info(
+                    "An upload of {} has ended, and its parts are left to the sweep: {}",
+                    upload.target(),
+                    e.getMessage());
+        }
     }
 
     /** Only creating uploads makes the staging area grow, so that is also what sets off its sweeping. */
     private void sweepIfDue() {
         Instant now = clock.instant();
-        Instant due = nextSweep.get();
-        if (now.isAfter(due) && nextSweep.compareAndSet(due, now.plus(SWEEP_INTERVAL))) {
-            String oldestKept = PREFIX + idPrefixAt(now.minus(LIFETIME));
-            Thread.ofVirtual().name("upload-sweep").start(() -> sweep(oldestKept));
+        Instant last = lastSweep.get();
+        if (Duration.between(last, now).abs().compareTo(SWEEP_INTERVAL) > 0 && lastSweep.compareAndSet(last, now)) {
+            Thread.ofVirtual().name("upload-sweep").start(this::sweep);
         }
     }
 
-    private void sweep(String oldestKept) {
+    /** Removes what is left of the uploads that have ended, which includes those that their shards find too old. */
+    void sweep() {
+        // An upload's objects are adjacent, so one answer is enough to remember.
+        var latest = new HashMap<String, Boolean>();
         try {
-            deleteAll(
-                    scan(PREFIX, "", "").takeWhile(object -> object.name().key().compareTo(oldestKept) < 0));
+            deleteAll(scan(PREFIX, "", "").filter(object -> {
+                String id = object.name().key().substring(PREFIX.length(), PREFIX.length() + ID_DIGITS);
+                latest.keySet().retainAll(Set.of(id));
+                return latest.computeIfAbsent(id, this::hasEnded);
+            }));
         } catch (StoreException e) {
             log.info("Abandoned uploads are left to a later sweep: {}", e.getMessage());
         }
@@ -146,17 +199,33 @@ final class Staging {
         return store.listAll(ObjectName.SYSTEM_BUCKET, prefix, delimiter, after, Api.PATIENCE);
     }
 
-    private static String idPrefixAt(Instant time) {
-        return HexFormat.of().toHexDigits(time.toEpochMilli());
+    private static boolean isId(String text) {
+        return text.matches("[0-9a-f]{" + ID_DIGITS + "}");
+    }
+
+    private static String format(Instant created, MultipartId upload) {
+        return LongStream.of(created.toEpochMilli(), upload.key().value(), upload.begunAt(), upload.nonce())
+                .mapToObj(HexFormat.of()::toHexDigits)
+                .collect(Collectors.joining());
+    }
+
+    static MultipartId parse(String id) {
+        return new MultipartId(new KeyHash(numberIn(id, 1)), numberIn(id, 2), numberIn(id, 3));
+    }
+
+    private static long numberIn(String id, int place) {
+        return HexFormat.fromHexDigitsToLong(id, place * DIGITS_PER_NUMBER, (place + 1) * DIGITS_PER_NUMBER);
     }
 
     private static Upload toUpload(ObjectVersion manifest) {
         var fields = new HashMap<>(manifest.metadata().user());
         ObjectName target = ObjectName.parse(Objects.requireNonNull(fields.remove(TARGET)));
         String creator = Objects.requireNonNull(fields.remove(CREATOR));
+        long bucketId = Long.parseLong(Objects.requireNonNull(fields.remove(BUCKET)));
         return new Upload(
                 manifest.name().key().substring(PREFIX.length()),
                 target,
+                bucketId,
                 new Metadata(manifest.metadata().contentType(), fields),
                 creator,
                 manifest.modified());

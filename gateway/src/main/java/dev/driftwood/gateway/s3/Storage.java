@@ -82,7 +82,8 @@ record Storage(ObjectStore store, RequestAdmission admission) {
                     case NO_SUCH_BUCKET -> noSuchBucket(name.bucket());
                     case TOO_LARGE -> tooLarge();
                 };
-            case WriteResult.Barred _, WriteResult.Forgotten _ ->
+            case WriteResult.Barred _ -> throw Staging.noSuchUpload();
+            case WriteResult.Forgotten _ ->
                 throw new IllegalStateException("a client's write to " + name + " ended as " + result);
         };
     }

@@ -6,11 +6,12 @@ import dev.driftwood.store.object.ObjectName;
 import java.time.Instant;
 
 /**
- * A multipart upload that has been created and has not ended: the object that it will write, and with what metadata.
+ * A multipart upload that has been created: the object that it will write, and with what metadata.
  *
+ * @param bucketId of the bucket in which it was begun. A later one of that name knows nothing of it
  * @param creator an access key
  */
-record Upload(String id, ObjectName target, Metadata metadata, String creator, Instant created) {
+record Upload(String id, ObjectName target, long bucketId, Metadata metadata, String creator, Instant created) {
     /** The ETags of its parts are hashes of their content, which a key that may only write must not learn of others. */
     boolean isVisibleTo(Caller caller) {
         return creator.equals(caller.accessKey()) || caller.grants().mayRead(target.toString());

@@ -59,12 +59,13 @@ final class UploadListings {
         if (afterId.isEmpty() && !query.parameter("key-marker").orElse("").isEmpty()) {
             throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
         }
-        storage.requireBucket(bucket, Api.deadline());
+        long bucketId = storage.requireBucket(bucket, Api.deadline()).id();
         List<Upload> found;
         try (var _ = storage.admission().admit(UPLOADS_BYTES)) {
             found = staging.uploads(afterId)
-                    .filter(upload -> upload.target().bucket().equals(bucket))
+                    .filter(upload -> upload.target().bucket().equals(bucket) && upload.bucketId() == bucketId)
                     .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))
+                    .filter(upload -> !staging.hasEnded(upload.id()))
                     .limit(limit + 1L)
                     .toList();
         }

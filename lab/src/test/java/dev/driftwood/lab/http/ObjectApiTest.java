@@ -3,6 +3,8 @@ package dev.driftwood.lab.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
@@ -148,6 +150,37 @@ class ObjectApiTest {
                 .isEqualTo("x");
         assertThat(stranger.get("box/cached", "If-Modified-Since", modified).status())
                 .isEqualTo(304);
+    }
+
+    @Test
+    void everySendOfACompletionGetsTheOneVersionThatItMadeEvenAfterAnOverwrite() {
+        String upload = beginUpload("/box/joined");
+        String parts = uploadOnePart(upload);
+        Supplier<Optional<String>> complete = () -> stranger.send("POST", upload, BodyPublishers.ofString(parts), "If-None-Match", "*")
+                .orThrow()
+                .header(VERSION);
+
+        List<Optional<String>> versions = Parallel.map(List.of(1, 2, 3, 4), 4, _ -> complete.get());
+        holder.put("box/joined", "later").orThrow();
+
+        assertThat(versions).containsOnly(complete.get());
+        assertError(holder.send("DELETE", upload), 404, "NoSuchUpload");
+        assertThat(holder.get("box/joined").text()).isEqualTo("later");
+    }
+
+    @Test
+    void aNewBucketKnowsNothingOfTheUploadsOfAnOlderOneOfItsName() {
+        holder.createBucket("twice").orThrow();
+        String upload = beginUpload("/twice/private");
+        String parts = uploadOnePart(upload);
+
+        holder.send("DELETE", "/twice").orThrow();
+        assertError(stranger.send("PUT", upload + "&partNumber=2", BodyPublishers.ofString("x")), 404, "NoSuchBucket");
+        holder.createBucket("twice").orThrow();
+
+        assertThat(stranger.send("GET", "/twice?uploads").orThrow().text()).doesNotContain("private");
+        assertError(stranger.send("POST", upload, BodyPublishers.ofString(parts)), 404, "NoSuchUpload");
+        holder.send("DELETE", "/twice").orThrow();
     }
 
     @Test
@@ -419,6 +452,17 @@ class ObjectApiTest {
             token = texts(page, "<NextContinuationToken>");
         }
         return entries;
+    }
+
+    private static String beginUpload(String path) {
+        return path + "?uploadId=" + texts(holder.send("POST", path + "?uploads").orThrow().text(), "<UploadId>").getFirst();
+    }
+
+    /** Returns the body that completes the upload. */
+    private static String uploadOnePart(String upload) {
+        Response part = holder.send("PUT", upload + "&partNumber=1", BodyPublishers.ofByteArray(random(3_000_000)));
+        return "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                .formatted(part.orThrow().header("ETag").orElseThrow());
     }
 
     private static List<String> texts(String xml, String opening) {

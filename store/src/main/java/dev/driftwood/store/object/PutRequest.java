@@ -5,9 +5,21 @@ import java.util.Optional;
 /**
  * Everything about a streamed put but its body.
  *
- * @param etag to use in place of the body's MD5, as an object joined from a multipart upload needs
+ * @param completion present if the body is joined from the parts of a multipart upload
  */
-public record PutRequest(ObjectName name, Metadata metadata, Condition condition, Optional<String> etag) {
+public record PutRequest(ObjectName name, Metadata metadata, Condition condition, Optional<Completion> completion) {
+    /**
+     * If the upload has ended already, the put changes nothing, and has the result of that end.
+     *
+     * @param bucketId of the bucket in which the upload was begun
+     * @param etag to use in place of the body's MD5
+     */
+    public record Completion(MultipartId upload, long bucketId, String etag) {}
+
+    public Optional<String> etag() {
+        return completion.map(Completion::etag);
+    }
+
     public PutRequest(ObjectName name, Metadata metadata, Condition condition) {
         this(name, metadata, condition, Optional.empty());
     }

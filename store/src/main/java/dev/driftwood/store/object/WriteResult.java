@@ -13,7 +13,7 @@ public sealed interface WriteResult {
 
     record Rejected(Reason reason) implements WriteResult {}
 
-    /** Only for a write with a {@link WriteId}: it was settled before it applied, and never will apply. */
+    /** Its {@link WriteId} was settled, or its multipart upload was aborted, before it applied. It never will apply. */
     record Barred() implements WriteResult {}
 
     /**

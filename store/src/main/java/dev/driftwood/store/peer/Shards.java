@@ -21,8 +21,12 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.Results;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
@@ -130,6 +134,12 @@ public final class Shards {
     public boolean names(Ticket file, Deadline deadline) {
         return query(new KeyHash(file.getKeyHash()), Query.newBuilder().setNames(file), BoolValue.parser(), deadline)
                 .getValue();
+    }
+
+    public Optional<WriteResult> endOf(MultipartId upload, Deadline deadline) {
+        Query.Builder query = Query.newBuilder().setEndOfMultipart(Commands.ticketOf(upload));
+        Applied end = query(upload.key(), query, Applied.parser(), deadline);
+        return end.hasResult() ? Optional.of(Results.decode(end.getResult())) : Optional.empty();
     }
 
     public Status status(KeyHash key, Deadline deadline) {

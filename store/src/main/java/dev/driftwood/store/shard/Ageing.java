@@ -46,6 +46,7 @@ final class Ageing {
             }
         });
         forgetRetiredTickets();
+        forgetMultipartEnds();
         collectSince(now - tick.getKeepReplacedMillis());
         dropStrays();
         return rowsLeft == 0;
@@ -86,6 +87,17 @@ final class Ageing {
                 return;
             }
             state.setForgottenThrough(row.key());
+        }
+    }
+
+    private void forgetMultipartEnds() {
+        ByteString from =
+                state.getEndsForgottenThrough().isEmpty() ? Keys.multipartEndsFrom(0) : state.getEndsForgottenThrough();
+        for (var row : table.scan(from, Keys.multipartEndsFrom(MultipartEnds.oldestLiveAt(state.getClock())))) {
+            if (!drop(row.key())) {
+                return;
+            }
+            state.setEndsForgottenThrough(row.key());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.store.shard;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
@@ -14,6 +15,7 @@ import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Settle;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.time.Instant;
@@ -39,10 +41,24 @@ public final class Commands {
     }
 
     public static Write.Builder put(PutRequest request, Content.Builder content, Instant now) {
-        return to(request.name(), request.condition(), now)
+        Write.Builder write = to(request.name(), request.condition(), now)
                 .setPut(content)
                 .setContentType(request.metadata().contentType())
                 .putAllUserMetadata(request.metadata().user());
+        request.completion().ifPresent(completion -> write.setCompletes(ticketOf(completion.upload())));
+        return write;
+    }
+
+    public static Ticket ticketOf(MultipartId upload) {
+        return Ticket.newBuilder()
+                .setIssuedAt(upload.begunAt())
+                .setNonce(upload.nonce())
+                .setKeyHash(upload.key().value())
+                .build();
+    }
+
+    public static Command abort(MultipartId upload) {
+        return Command.newBuilder().setAbortMultipart(ticketOf(upload)).build();
     }
 
     public static Content.Builder inline(ByteString bytes) {

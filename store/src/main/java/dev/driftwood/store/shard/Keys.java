@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
  * a serial                   StoredFile  the files that versions name, in the order of their commits
  * f issued nonce             serial      the same files, by name
  * k issued nonce             Result      of the client write with this ticket
+ * u issued nonce hash        Result      that ended the multipart upload with this ticket
  * b segment                  number      the least revision of that part of the catalog that may admit a write
  * m writer                   number      the writer's highest mark
  * w writer sequence step     Result      of the numbered write
@@ -76,6 +77,14 @@ final class Keys {
 
     static ByteString ticket(long issuedAt, long nonce) {
         return numbered('k', issuedAt, nonce);
+    }
+
+    static ByteString multipartEnd(Ticket upload) {
+        return numbered('u', upload.getIssuedAt(), upload.getNonce(), upload.getKeyHash());
+    }
+
+    static ByteString multipartEndsFrom(long issuedAt) {
+        return numbered('u', issuedAt);
     }
 
     static ByteString fence(int segment) {

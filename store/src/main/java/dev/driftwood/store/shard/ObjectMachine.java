@@ -109,6 +109,7 @@ public final class ObjectMachine implements Machine {
                 Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
             case FENCE -> fence(command.getFence(), table, context);
+            case ABORT_MULTIPART -> ended(MultipartEnds.abort(table, state.getClock(), command.getAbortMultipart()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 command.getSeveral().getCommandsList().forEach(each -> all.addEach(apply(each, table, state, context)));
@@ -141,6 +142,12 @@ public final class ObjectMachine implements Machine {
             case SCAN -> view.scan(query.getScan()).toByteString();
             case STATUS -> status(view, context).toByteString();
             case NAMES -> BoolValue.of(view.names(query.getNames())).toByteString();
+            case END_OF_MULTIPART ->
+                MultipartEnds.find(table, view.state().getClock(), query.getEndOfMultipart())
+                        .map(ObjectMachine::ended)
+                        .orElseGet(Applied::newBuilder)
+                        .build()
+                        .toByteString();
             case KIND_NOT_SET -> throw new IllegalArgumentException("a query from a newer version");
         };
     }
@@ -159,7 +166,10 @@ public final class ObjectMachine implements Machine {
     }
 
     private static Applied.Builder write(Write write, Table table, ShardState.Builder state, Roster roster) {
-        Optional<WriteResult> earlier = recall(write, table);
+        Optional<WriteResult> earlier = recall(write, table)
+                .or(() -> write.hasCompletes()
+                        ? MultipartEnds.find(table, state.getClock(), write.getCompletes())
+                        : Optional.empty());
         if (earlier.isPresent()) {
             return ended(earlier.get());
         }
@@ -168,6 +178,9 @@ public final class ObjectMachine implements Machine {
             return Applied.newBuilder().setRefusal(refusal.get());
         }
         WriteResult result = new KeyChange(table, state, write).apply();
+        if (write.hasCompletes() && result instanceof WriteResult.Written) {
+            MultipartEnds.remember(table, write.getCompletes(), result);
+        }
         if (write.hasNumbered()) {
             WriteOnce.remember(table, idOf(write.getNumbered()), result);
         } else {

@@ -14,6 +14,8 @@ public interface BucketGate {
 
     /** Leave to write to one bucket, which lasts until a shard says that it is out of date. */
     interface Pass {
+        long bucketId();
+
         /** What the write shows to its shard. The system's bucket needs nothing. */
         Optional<SegmentRevision> admittedBy();
 

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Snapshot;
+import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PreparedWrite;
@@ -21,6 +22,7 @@ import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.Etag;
 import dev.driftwood.store.wire.Content;
+import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;
 import java.io.IOException;
@@ -97,12 +99,26 @@ public final class Writer {
         }
     }
 
+    public MultipartId beginMultipart(ObjectName name, Deadline deadline) {
+        Ticket ticket =
+                tickets.issueAt(uploads.shards().status(name.hash(), deadline).clock());
+        return new MultipartId(name.hash(), ticket.getIssuedAt(), ticket.getNonce());
+    }
+
+    public WriteResult abortMultipart(MultipartId upload, Deadline deadline) {
+        try (var commit = new Commit(uploads, tickets, deduplicator, upload.key(), Patience.until(deadline))) {
+            return commit.settle(Commands.abort(upload));
+        }
+    }
+
     public WriteResult put(PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill)
             throws IOException {
         ByteString start =
                 UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(MAX_INLINE_BYTES + 1));
         Patience patience = Patience.forStream(standstill);
-        Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline());
+        Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
+                .filter(admitted ->
+                        request.completion().stream().allMatch(end -> end.bucketId() == admitted.bucketId()));
         if (pass.isEmpty()) {
             return NO_SUCH_BUCKET;
         }
