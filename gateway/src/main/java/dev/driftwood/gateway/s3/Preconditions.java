@@ -31,7 +31,7 @@ final class Preconditions {
         }
         return request.header(prefix + "if-none-match")
                 .map(etags -> !EntityTags.matchWeakly(etags, object.etag()))
-                .or(() -> date(request, prefix + "if-modified-since").map(since -> modifiedSince(object, since)))
+                .or(() -> date(request, prefix + "if-modified-since").map(since -> mayHaveChangedSince(object, since)))
                 .orElse(true);
     }
 
@@ -80,6 +80,11 @@ final class Preconditions {
 
     private static Optional<Instant> date(Request request, String header) {
         return request.header(header).flatMap(HttpDates::parse);
+    }
+
+    /** A client that has the date of an earlier version must get this one, even if this one has the same date. */
+    private static boolean mayHaveChangedSince(ObjectVersion object, Instant since) {
+        return modifiedSince(object, since) || object.earlierModified().getEpochSecond() >= since.getEpochSecond();
     }
 
     private static boolean modifiedSince(ObjectVersion object, Instant since) {

@@ -153,6 +153,17 @@ class ObjectApiTest {
     }
 
     @Test
+    void anObjectThatWasReplacedWithinASecondIsNeverCalledUnmodified() {
+        for (int i = 0; i < 10; i++) {
+            holder.put("box/busy", "old").orThrow();
+            String seen = holder.head("box/busy").header("Last-Modified").orElseThrow();
+            stranger.put("box/busy", "new").orThrow();
+
+            assertThat(holder.get("box/busy", "If-Modified-Since", seen).text()).isEqualTo("new");
+        }
+    }
+
+    @Test
     void everySendOfACompletionGetsTheOneVersionThatItMadeEvenAfterAnOverwrite() {
         String upload = beginUpload("/box/joined");
         String parts = uploadOnePart(upload);

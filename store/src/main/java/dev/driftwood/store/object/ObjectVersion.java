@@ -7,7 +7,19 @@ import java.time.Instant;
  *
  * @param version rises with every applied write to the key and is never used twice, not even after a delete
  * @param etag without quotes: the content's MD5 in hex, or, for an object built in pieces, a digest with a hyphen
- * @param modified by the writer's clock, for people to read: nothing is ordered by it
+ * @param modified by the writer's clock, but not before that of the version that it replaced
+ * @param earlierModified no earlier version of the key, even a deleted one, had a later time
  */
 public record ObjectVersion(
-        ObjectName name, long version, long size, String etag, Instant modified, Metadata metadata) {}
+        ObjectName name,
+        long version,
+        long size,
+        String etag,
+        Instant modified,
+        Instant earlierModified,
+        Metadata metadata) {
+    /** The first version that its key has had. */
+    public ObjectVersion(ObjectName name, long version, long size, String etag, Instant modified, Metadata metadata) {
+        this(name, version, size, etag, modified, Instant.EPOCH, metadata);
+    }
+}

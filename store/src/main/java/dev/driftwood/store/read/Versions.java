@@ -136,6 +136,7 @@ public final class Versions {
                 version.getSize(),
                 version.getEtag(),
                 Instant.ofEpochMilli(version.getModifiedMillis()),
+                Instant.ofEpochMilli(version.getEarlierModifiedMillis()),
                 new Metadata(version.getContentType(), version.getUserMetadataMap()));
     }
 

@@ -141,10 +141,14 @@ final class Ageing {
     }
 
     private boolean dropTombstone(ByteString name, long version) {
-        if (Rows.number(table, Keys.tombstone(name), 0) != version) {
+        Version tombstone =
+                Rows.get(table, Keys.tombstone(name), Version.parser()).orElse(Version.getDefaultInstance());
+        if (tombstone.getNumber() != version) {
             return spend();
         }
         state.setVersionFloor(Math.max(state.getVersionFloor(), version));
+        state.setForgottenModifiedMillis(
+                Math.max(state.getForgottenModifiedMillis(), VersionTimes.latestOf(tombstone)));
         return drop(Keys.tombstone(name));
     }
 

@@ -40,6 +40,10 @@ final class KeyChange {
     private final Write write;
     private final ByteString name;
     private final Optional<Version> current;
+    private final Optional<Version> tombstone;
+
+    /** The current version, or else what is left of the last: a number and times. */
+    private final Version previous;
 
     KeyChange(Table table, ShardState.Builder state, Write write) {
         this.table = table;
@@ -47,6 +51,17 @@ final class KeyChange {
         this.write = write;
         this.name = write.getNameBytes();
         this.current = Rows.get(table, Keys.head(name), Version.parser());
+        this.tombstone =
+                current.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
+        this.previous = current.or(() -> tombstone).orElseGet(this::forgotten);
+    }
+
+    /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
+    private Version forgotten() {
+        return Version.newBuilder()
+                .setNumber(state.getVersionFloor())
+                .setEarlierModifiedMillis(state.getForgottenModifiedMillis())
+                .build();
     }
 
     WriteResult apply() {
@@ -108,21 +123,18 @@ final class KeyChange {
         long number = takeNumber();
         endChain();
         table.delete(Keys.head(name));
-        table.put(Keys.tombstone(name), Keys.number(number));
+        table.put(
+                Keys.tombstone(name),
+                VersionTimes.timesOf(previous).setNumber(number).build().toByteString());
         expire(Expiry.newBuilder().setTombstone(number));
         return new WriteResult.Written(number, 0, "");
     }
 
-    /** A key that the shard has forgotten starts above the floor, which its last tombstone raised as it went. */
     private long takeNumber() {
-        if (current.isPresent()) {
-            return current.get().getNumber() + 1;
-        }
-        Optional<Long> deletedAt = table.get(Keys.tombstone(name)).map(Keys::lastNumber);
-        if (deletedAt.isPresent()) {
+        if (tombstone.isPresent()) {
             table.delete(Keys.tombstone(name));
         }
-        return deletedAt.orElse(state.getVersionFloor()) + 1;
+        return previous.getNumber() + 1;
     }
 
     private boolean join(Version last, Content content) {
@@ -159,13 +171,14 @@ final class KeyChange {
     }
 
     private WriteResult publish(Version.Builder next) {
-        Version version = next.setModifiedMillis(write.getModifiedMillis()).build();
+        Version version =
+                VersionTimes.date(next, previous, write.getModifiedMillis()).build();
         table.put(Keys.head(name), version.toByteString());
         if (write.getNotify().getSubscriptionsCount() > 0) {
             Event event = Event.newBuilder()
                     .setObjectBytes(name)
                     .setVersion(version.getNumber())
-                    .setWrittenMillis(version.getModifiedMillis())
+                    .setWrittenMillis(write.getModifiedMillis())
                     .addAllCauses(write.getNotify().getCausesList())
                     .build();
             Outbox.beside(table).publish(event, write.getNotify().getSubscriptionsList());

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * <pre>
  * s                          ShardState
  * h name                     Version     the current version: all that a listing reads
- * t name                     number      the version that deleted the key, for a while
+ * t name                     Version     the number that deleted the key, and the times that it last had, for a while
  * v len name version         Version     a replaced version, for a while
  * e len name chain offset    Extent
  * c sha256                   bytes       that extents share
