@@ -3,8 +3,6 @@ package dev.driftwood.lab.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.DriftwoodClient;
@@ -27,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,9 +167,10 @@ class ObjectApiTest {
     void everySendOfACompletionGetsTheOneVersionThatItMadeEvenAfterAnOverwrite() {
         String upload = beginUpload("/box/joined");
         String parts = uploadOnePart(upload);
-        Supplier<Optional<String>> complete = () -> stranger.send("POST", upload, BodyPublishers.ofString(parts), "If-None-Match", "*")
-                .orThrow()
-                .header(VERSION);
+        Supplier<Optional<String>> complete =
+                () -> stranger.send("POST", upload, BodyPublishers.ofString(parts), "If-None-Match", "*")
+                        .orThrow()
+                        .header(VERSION);
 
         List<Optional<String>> versions = Parallel.map(List.of(1, 2, 3, 4), 4, _ -> complete.get());
         holder.put("box/joined", "later").orThrow();
@@ -466,7 +467,9 @@ class ObjectApiTest {
     }
 
     private static String beginUpload(String path) {
-        return path + "?uploadId=" + texts(holder.send("POST", path + "?uploads").orThrow().text(), "<UploadId>").getFirst();
+        return path + "?uploadId="
+                + texts(holder.send("POST", path + "?uploads").orThrow().text(), "<UploadId>")
+                        .getFirst();
     }
 
     /** Returns the body that completes the upload. */
