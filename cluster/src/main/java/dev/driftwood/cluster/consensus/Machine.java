@@ -11,7 +11,8 @@ public interface Machine {
 
     /**
      * Applies a committed command, on every replica, and again after a restart if its effect had not reached the disk.
-     * A bad command deserves a result that says so: an exception stops the node, and would stop every replica.
+     * A bad command deserves a result that says so: an exception stops the node, and would stop every replica. A command
+     * that may touch many rows must heed {@link Table#isEntryFull}.
      *
      * @return what the proposer is told
      */

@@ -60,19 +60,26 @@ final class MapMachine implements Machine {
 
     @Override
     public ByteString apply(ByteString command, Table state, Context context) {
+        ClusterMap map = newerThan(0, state).orElse(ClusterMap.NONE);
         try {
-            ClusterMap map = newerThan(0, state).orElse(ClusterMap.NONE);
             ClusterMap next = change(map, MapCommand.parseFrom(command));
             if (next.epoch() > map.epoch()) {
-                state.put(MAP_KEY, MapUpdates.whole(next).toByteString());
-                state.put(EPOCH_KEY, ByteString.copyFromUtf8(Long.toString(next.epoch())));
+                MapUpdate whole = MapUpdates.whole(next);
+                // Every later command begins by reading it back, so that has to be possible.
+                state.put(EPOCH_KEY, ByteString.copyFromUtf8(Long.toString(MapUpdates.decode(whole).epoch())));
+                state.put(MAP_KEY, whole.toByteString());
             }
-            return MapResult.getDefaultInstance().toByteString();
+            return resultOf(Refusal.NONE);
         } catch (Refused e) {
-            return MapResult.newBuilder().setRefusal(e.refusal).build().toByteString();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the map's log holds a command that this release cannot read", e);
+            return resultOf(e.refusal);
+        } catch (InvalidProtocolBufferException | IllegalArgumentException | IndexOutOfBoundsException _) {
+            // Nothing has been written, and every replica comes here alike.
+            return resultOf(Refusal.MALFORMED);
         }
+    }
+
+    private static ByteString resultOf(Refusal refusal) {
+        return MapResult.newBuilder().setRefusal(refusal).build().toByteString();
     }
 
     @Override
@@ -116,7 +123,7 @@ final class MapMachine implements Machine {
             case JOIN -> join(map, command.getJoin());
             case DRAIN -> drain(map, command.getDrain().getName());
             case REPORT -> report(map, command.getReport());
-            case COMMAND_NOT_SET -> throw new IllegalStateException("the map's log holds a command of a later release");
+            case COMMAND_NOT_SET -> throw new Refused(Refusal.MALFORMED);
         };
     }
 
@@ -149,7 +156,7 @@ final class MapMachine implements Machine {
         return map.next(List.of(member.withDraining(true)), List.of());
     }
 
-    private static ClusterMap report(ClusterMap before, Report report) {
+    private static ClusterMap report(ClusterMap before, Report report) throws Refused {
         ClusterMap map = before;
         for (Report.Split split : report.getSplitsList()) {
             map = with(map, split);
@@ -167,7 +174,7 @@ final class MapMachine implements Machine {
     }
 
     /** A child comes only after its parent, so the map sends every hash to a shard that has it or once had it. */
-    private static ClusterMap with(ClusterMap map, Report.Split split) {
+    private static ClusterMap with(ClusterMap map, Report.Split split) throws Refused {
         var child = new ShardId(split.getChild().getGroup());
         Optional<Group> parent = map.group(new ShardId(split.getParent()));
         if (parent.isEmpty() || map.group(child).isPresent()) {
@@ -175,6 +182,7 @@ final class MapMachine implements Machine {
         }
         List<NodeId> voters =
                 split.getChild().getNodesList().stream().map(NodeId::parse).toList();
+        require(!voters.isEmpty(), Refusal.MALFORMED);
         NodeId leader =
                 voters.contains(parent.get().preferredLeader()) ? parent.get().preferredLeader() : voters.getFirst();
         return map.with(

@@ -160,6 +160,7 @@ public final class Membership implements AutoCloseable {
             case NONE -> DrainResult.ACCEPTED;
             case NO_SUCH_NODE -> DrainResult.NO_SUCH_NODE;
             case TOO_FEW_NODES -> DrainResult.TOO_FEW_NODES;
+            case MALFORMED -> throw new NotApplied("the map's group could not read the request");
             case OUTDATED, UNRECOGNIZED -> throw new NotApplied("the cluster is still being founded");
         };
     }

@@ -14,6 +14,18 @@ public final class MemoryTable implements Table {
             new ConcurrentSkipListMap<>(ByteString.unsignedLexicographicalComparator());
     private final Map<MachineId, MemoryTable> others = new HashMap<>();
 
+    private boolean isEntryFull;
+
+    /** From now on each command finds its entry full, and so takes the smallest step that it can. */
+    public void fillEveryEntry() {
+        isEntryFull = true;
+    }
+
+    @Override
+    public boolean isEntryFull() {
+        return isEntryFull;
+    }
+
     /** An independent table with the same entries, as a snapshot would give. */
     public MemoryTable copy() {
         var copy = new MemoryTable();

@@ -30,6 +30,26 @@ class MapMachineTest {
     }
 
     @Test
+    void aCommandFromWhichNoMapCanBeMadeIsRefusedAndStopsNobody() {
+        var badName = MapCommand.newBuilder();
+        badName.getJoinBuilder().setNode("no id");
+        var addressThatCannotBeReadBack = MapCommand.newBuilder();
+        addressThatCannotBeReadBack
+                .getJoinBuilder()
+                .setNode(Members.storage(3, 3).id().toString())
+                .setProfile(MapUpdates.profileOf(s0).toBuilder().setAddress("[[]]:1"));
+        var unknownNode = MapCommand.newBuilder();
+        unknownNode.getReviseBuilder().setBaseEpoch(first.epoch()).addForgotten(7);
+        var childWithoutVoters = MapCommand.newBuilder();
+        childWithoutVoters.getReportBuilder().addSplitsBuilder().setParent(1).getChildBuilder().setGroup(99);
+
+        assertThat(List.of(MapCommand.newBuilder(), badName, addressThatCannotBeReadBack, unknownNode, childWithoutVoters))
+                .map(cluster::apply)
+                .containsOnly(Refusal.MALFORMED);
+        assertThat(cluster.map().epoch()).isEqualTo(first.epoch());
+    }
+
+    @Test
     void aLateJoinCannotOustTheDiskThatCameAfterIt() {
         Member late = Members.withNewDisk(s0);
         Member current = Members.withNewDisk(late);

@@ -118,6 +118,10 @@ class Entries {
             this.table = table;
         }
 
+        boolean isLogEntryFull() {
+            return table.isEntryFull();
+        }
+
         /** Gives the entry the next sequence number. */
         Entry add(Entry.Builder entry) {
             Counters counters = counters();
@@ -153,19 +157,26 @@ class Entries {
 
         /** Replaces an unfinished entry, and its history, with its ended form. */
         Entry end(Entry unfinished, Entry ended) {
+            for (int step = 0; step < unfinished.getIntents(); step++) {
+                table.delete(intentKey(unfinished.getSequence(), step));
+            }
             remove(unfinished);
             table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
             return ended;
         }
 
-        /** Lets go of the unfinished entries that a split gave to the other half. Its ended ones just expire here too. */
+        /**
+         * Lets go of the unfinished entries that a split gave to the other half. Their histories, which may be long, and its
+         * ended entries just expire here too.
+         */
         void narrow(HashRange range) {
             List<Long> leaving = unfinished()
                     .filter(entry -> !range.contains(
                             InvocationIds.homeOf(entry.getRequest().getId())))
                     .map(Entry::getSequence)
                     .toList();
-            for (long sequence : leaving) {
+            // Going backwards moves the counters only once.
+            for (long sequence : leaving.stream().sorted().toList().reversed()) {
                 Entry entry = unfinished(sequence).orElseThrow();
                 remove(entry);
                 table.delete(nameKey(entry.getRequest().getId()));
@@ -175,9 +186,6 @@ class Entries {
         }
 
         private void remove(Entry unfinished) {
-            for (int step = 0; step < unfinished.getIntents(); step++) {
-                table.delete(intentKey(unfinished.getSequence(), step));
-            }
             table.delete(keyOf(unfinished));
             Counters.Builder counters = unfinished.hasSuspension()
                     ? withSuspended(counters(), unfinished, -1)
@@ -221,14 +229,15 @@ class Entries {
             save(counters.toBuilder().setPeriod(Math.max(period, counters.getPeriod())));
         }
 
-        /** Drops ended entries from the oldest on, for as long as they are expired. Returns how many. */
-        int dropOldest(Predicate<Entry> expired, int atMost) {
+        /** Drops ended entries from the oldest on, for as long as they are expired. Returns whether more may be. */
+        boolean dropOldest(Predicate<Entry> expired, int atMost) {
             Counters counters = counters();
             long leastStamp = counters.getLeastStamp();
             int dropped = 0;
-            while (dropped < atMost && counters.getOldest() + dropped < counters.getMark()) {
-                // A number that was unfinished at a split may have gone with the other half.
-                Optional<Entry> entry = numbered(counters.getOldest() + dropped);
+            boolean mayDropMore = true;
+            while (mayDropMore && counters.getOldest() + dropped < counters.getMark()) {
+                long sequence = counters.getOldest() + dropped;
+                Optional<Entry> entry = numbered(sequence);
                 if (entry.isPresent()) {
                     if (!expired.test(entry.get())) {
                         break;
@@ -236,11 +245,15 @@ class Entries {
                     leastStamp = Math.max(leastStamp, stampOf(entry.get().getRequest()) + 1);
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
+                } else {
+                    // It was unfinished at a split, and went with the other half.
+                    table.scanPrefix(key('h', sequence)).forEach(intent -> table.delete(intent.key()));
                 }
                 dropped++;
+                mayDropMore = dropped < atMost && !table.isEntryFull();
             }
             save(counters.toBuilder().setOldest(counters.getOldest() + dropped).setLeastStamp(leastStamp));
-            return dropped;
+            return !mayDropMore;
         }
 
         private void save(Counters.Builder counters) {

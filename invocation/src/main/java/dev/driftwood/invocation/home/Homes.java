@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.home;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
@@ -170,17 +173,31 @@ public final class Homes {
     }
 
     void resume(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        commit(home, Command.newBuilder().setResume(Command.Resume.newBuilder().addAllSequences(sequences)));
+        commitForAll(home, sequences, left -> Command.newBuilder()
+                .setResume(Command.Resume.newBuilder().addAllSequences(left)));
     }
 
     void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {
-        commit(home, Command.newBuilder().setAge(Command.Age.newBuilder().putAllMillisBySequence(millisBySequence)));
+        commitForAll(home, millisBySequence.keySet(), left -> Command.newBuilder()
+                .setAge(Command.Age.newBuilder().putAllMillisBySequence(agesOf(left, millisBySequence::get))));
     }
 
     void resetAges(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        Command.Age.Builder age = Command.Age.newBuilder().setIsReset(true);
-        sequences.forEach(sequence -> age.putMillisBySequence(sequence, 0));
-        commit(home, Command.newBuilder().setAge(age));
+        commitForAll(home, sequences, left -> Command.newBuilder()
+                .setAge(Command.Age.newBuilder().setIsReset(true).putAllMillisBySequence(agesOf(left, _ -> 0L))));
+    }
+
+    private static Map<Long, Long> agesOf(List<Long> sequences, Function<Long, Long> millis) {
+        return sequences.stream().collect(Collectors.toMap(sequence -> sequence, millis));
+    }
+
+    /** Home takes as many as fit into one entry of its log, the lowest first. */
+    private void commitForAll(ShardId home, Collection<Long> sequences, Function<List<Long>, Command.Builder> command)
+            throws HomeUnreachable {
+        List<Long> left = sequences.stream().sorted().toList();
+        while (!left.isEmpty()) {
+            left = left.subList(left.size() - commit(home, command.apply(left)).getLeft(), left.size());
+        }
     }
 
     /** Returns whether more entries have expired than it could drop at once. */

@@ -14,9 +14,11 @@ import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.invocation.wire.Verdict;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -248,11 +250,25 @@ final class Ledger {
     }
 
     private Verdict age(Command.Age age) {
-        age.getMillisBySequenceMap()
-                .forEach((sequence, millis) -> entries.unfinished(sequence)
-                        .filter(entry -> !entry.hasSuspension() && (age.getIsReset() || entry.getAgeMillis() < millis))
-                        .ifPresent(entry -> entries.update(entry.toBuilder().setAgeMillis(millis))));
-        return DENIED;
+        return forEachThatFits(age.getMillisBySequenceMap().keySet(), entry -> {
+            long millis = age.getMillisBySequenceOrThrow(entry.getSequence());
+            if (!entry.hasSuspension() && (age.getIsReset() || entry.getAgeMillis() < millis)) {
+                entries.update(entry.toBuilder().setAgeMillis(millis));
+            }
+        });
+    }
+
+    /** Goes through the unfinished entries of these numbers, from the lowest on. Each may have large arguments. */
+    private Verdict forEachThatFits(Collection<Long> sequences, Consumer<Entry> change) {
+        int left = sequences.size();
+        for (long sequence : sequences.stream().sorted().toList()) {
+            entries.unfinished(sequence).ifPresent(change);
+            left--;
+            if (entries.isLogEntryFull()) {
+                break;
+            }
+        }
+        return Verdict.newBuilder().setLeft(left).build();
     }
 
     private Verdict block(Command.Block block) {
@@ -281,9 +297,7 @@ final class Ledger {
     }
 
     private Verdict resume(Command.Resume resume) {
-        resume.getSequencesList()
-                .forEach(sequence -> entries.unfinished(sequence).ifPresent(this::resumed));
-        return DENIED;
+        return forEachThatFits(resume.getSequencesList(), this::resumed);
     }
 
     private Entry resumed(Entry entry) {
@@ -293,8 +307,8 @@ final class Ledger {
     private Verdict expire(Command.Expire expire) {
         entries.enterPeriod(expire.getPeriod());
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
-        int dropped = entries.dropOldest(entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE);
-        return Verdict.newBuilder().setGranted(dropped == MAX_EXPIRED_AT_ONCE).build();
+        boolean isMoreDue = entries.dropOldest(entry -> entry.getEndedInPeriod() <= lastToDrop, MAX_EXPIRED_AT_ONCE);
+        return Verdict.newBuilder().setGranted(isMoreDue).build();
     }
 
     private Verdict end(Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending) {

@@ -92,6 +92,17 @@ class LedgerTest {
     }
 
     @Test
+    void theHistoriesOfThoseThatWentWithTheOtherHalfExpireToo() {
+        IntStream.range(0, 20).forEach(i -> intend(accept("id-" + i, i).getEntry().getSequence()));
+
+        new Entries.Editor(table).narrow(HashRange.ALL.lowerHalf());
+        IntStream.range(0, 20).forEach(sequence -> finish(sequence, 1));
+        expire(PERIODS_KEPT);
+
+        assertThat(table.size()).isOne();
+    }
+
+    @Test
     void aRetryThatIsRepeatedExcusesAnEvictedAttemptOnce() {
         long sequence = accept("id", 1).getEntry().getSequence();
         var retry =

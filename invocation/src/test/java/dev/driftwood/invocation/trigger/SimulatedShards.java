@@ -101,6 +101,11 @@ final class SimulatedShards {
         }
 
         @Override
+        public boolean isEntryFull() {
+            return all.isEntryFull();
+        }
+
+        @Override
         public Table of(MachineId other) {
             return new MachineTable(all, other);
         }

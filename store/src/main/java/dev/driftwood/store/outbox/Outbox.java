@@ -8,13 +8,13 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventQueue;
-import dev.driftwood.store.wire.Notify;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.Stage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -116,8 +116,18 @@ public final class Outbox extends OutboxView {
         move(subscription, Stage.RUNNING, serial, event -> appendFailed(subscription, event, failure));
     }
 
-    void match(long serial, Notify matched) {
-        move(UNMATCHED, Stage.WAITING, serial, event -> publish(event, matched.getSubscriptionsList()));
+    OutboxResult match(OutboxCommand.Match match) {
+        for (var matched : new TreeMap<>(match.getBySerialMap()).entrySet()) {
+            Optional<Event> event = event(UNMATCHED, Stage.WAITING, matched.getKey());
+            if (event.isPresent()) {
+                publish(event.get(), matched.getValue().getSubscriptionsList());
+                remove(UNMATCHED, Stage.WAITING, matched.getKey());
+                if (table.isEntryFull()) {
+                    return result(0, true);
+                }
+            }
+        }
+        return result(0, false);
     }
 
     void reject(OutboxCommand.Reject reject) {

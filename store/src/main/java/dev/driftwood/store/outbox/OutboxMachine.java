@@ -16,7 +16,6 @@ import dev.driftwood.store.wire.OutboxResult;
 import dev.driftwood.store.wire.Stage;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.TreeMap;
 
 /** Runs the commands that concern a shard's {@link Outbox} alone. Writes and deliveries change it from their own commands. */
 public final class OutboxMachine implements Machine {
@@ -35,10 +34,7 @@ public final class OutboxMachine implements Machine {
         OutboxCommand command = OutboxView.parse(OutboxCommand.parser(), encoded);
         var outbox = new Outbox(table);
         OutboxResult result = switch (command.getKindCase()) {
-            case MATCH -> {
-                new TreeMap<>(command.getMatch().getBySerialMap()).forEach(outbox::match);
-                yield OutboxResult.getDefaultInstance();
-            }
+            case MATCH -> outbox.match(command.getMatch());
             case REJECT -> {
                 outbox.reject(command.getReject());
                 yield OutboxResult.getDefaultInstance();

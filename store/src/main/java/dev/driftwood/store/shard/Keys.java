@@ -100,6 +100,10 @@ final class Keys {
                 .concat(wrap(ByteBuffer.allocate(Integer.BYTES).putInt(step)));
     }
 
+    static long sequenceOfWrite(ByteString key) {
+        return lastNumber(key.substring(0, key.size() - Integer.BYTES));
+    }
+
     static ByteString number(long value) {
         return wrap(ByteBuffer.allocate(Long.BYTES).putLong(value));
     }

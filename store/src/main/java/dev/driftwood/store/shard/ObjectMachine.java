@@ -112,7 +112,12 @@ public final class ObjectMachine implements Machine {
             case ABORT_MULTIPART -> ended(MultipartEnds.abort(table, state.getClock(), command.getAbortMultipart()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
-                command.getSeveral().getCommandsList().forEach(each -> all.addEach(apply(each, table, state, context)));
+                for (Command each : command.getSeveral().getCommandsList()) {
+                    all.addEach(apply(each, table, state, context));
+                    if (table.isEntryFull()) {
+                        break;
+                    }
+                }
                 yield all;
             }
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: upgrade");

@@ -41,17 +41,25 @@ public final class WriteOnce {
         return result;
     }
 
-    /** Returns the highest mark seen from this writer. */
+    /** Returns the writer's mark. With much to forget it rises only part of the way, and later writes take it further. */
     private static long raiseMark(Table table, long writer, long mark) {
         long known = Rows.number(table, Keys.mark(writer), 0);
         if (mark <= known) {
             return known;
         }
+        long reached = mark;
+        long forgetting = known;
         for (var settled : table.scan(Keys.write(writer, known, 0), Keys.write(writer, mark, 0))) {
+            long sequence = Keys.sequenceOfWrite(settled.key());
+            if (sequence != forgetting && table.isEntryFull()) {
+                reached = sequence;
+                break;
+            }
+            forgetting = sequence;
             table.delete(settled.key());
         }
-        table.put(Keys.mark(writer), Keys.number(mark));
-        return mark;
+        table.put(Keys.mark(writer), Keys.number(reached));
+        return reached;
     }
 
     private static ByteString keyOf(WriteId id) {

@@ -9,6 +9,7 @@ import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Command;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -60,8 +61,20 @@ final class PerKeyWriteBatcher {
         if (batch.stream().mapToDouble(Request::shareOfABatch).sum() >= 1) {
             batch.forEach(request -> backlog.accept(System.nanoTime() - request.sinceNanos()));
         }
-        Command.Builder several = Command.newBuilder();
-        batch.forEach(request -> several.getSeveralBuilder().addCommands(request.command()));
-        return log.propose(key, several.build(), deadline).getEachList();
+        var results = new ArrayList<Applied>();
+        while (results.size() < batch.size()) {
+            Command.Builder several = Command.newBuilder();
+            batch.subList(results.size(), batch.size())
+                    .forEach(request -> several.getSeveralBuilder().addCommands(request.command()));
+            try {
+                results.addAll(log.propose(key, several.build(), deadline).getEachList());
+            } catch (NotApplied e) {
+                if (results.isEmpty()) {
+                    throw e;
+                }
+                throw new OutcomeUnknown("only some of the writes to the key were applied: " + e.getMessage());
+            }
+        }
+        return results;
     }
 }

@@ -71,6 +71,18 @@ class ObjectMachineTest {
     }
 
     @Test
+    void writesThatTravelTogetherStopWhenTheirEntryIsFull() {
+        var several = Command.newBuilder();
+        for (String line : new String[] {"one", "two"}) {
+            several.getSeveralBuilder().addCommandsBuilder().setWrite(appending("log", line).setTicket(shard.ticket()));
+        }
+        shard.table.fillEveryEntry();
+
+        assertThat(shard.apply(several.build()).getEachList()).hasSize(1);
+        assertThat(shard.read("log")).contains("one");
+    }
+
+    @Test
     void twoLeadersThatTimedTheSameStretchMoveTheClockOnce() {
         shard.apply(MemoryShard.tick(0, 7));
         shard.apply(MemoryShard.tick(0, 7));

@@ -7,6 +7,7 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WriteOnceTest {
@@ -60,6 +61,25 @@ class WriteOnceTest {
 
         assertThat(table.size()).as("a mark and two results").isEqualTo(3);
         assertThat(write(other, 0)).isEqualTo(othersResult);
+    }
+
+    @Test
+    void aMarkWithMuchToForgetRisesInStepsAndNoWriteRunsTwiceMeanwhile() {
+        List<WriteId> ids = IntStream.range(0, 30)
+                .mapToObj(i -> new WriteId(7, i / 3, i % 3))
+                .toList();
+        ids.forEach(id -> write(id, 0));
+        table.fillEveryEntry();
+
+        write(ids.getLast(), 10);
+        assertThat(table.size()).as("a mark and the results of nine invocations").isEqualTo(28);
+        for (int round = 0; round < 9; round++) {
+            ids.forEach(id -> write(id, 0));
+            write(ids.getLast(), 10);
+        }
+
+        assertThat(runs).isEqualTo(ids);
+        assertThat(table.size()).isOne();
     }
 
     private WriteResult write(WriteId id, long mark) {

@@ -30,10 +30,15 @@ class PerKeyWriteBatcherTest {
     private final BlockingQueue<Command> proposed = new LinkedBlockingQueue<>();
     private final Semaphore mayCommit = new Semaphore(0);
     private final AtomicInteger backlogged = new AtomicInteger();
+    private volatile int mostInAnEntry = Integer.MAX_VALUE;
+    private volatile int mostProposals = Integer.MAX_VALUE;
     private final PerKeyWriteBatcher batcher = new PerKeyWriteBatcher(
             (_, command, _) -> {
                 proposed.add(command);
                 mayCommit.acquireUninterruptibly();
+                if (proposed.size() > mostProposals) {
+                    throw new NotApplied("no leader");
+                }
                 return apply(command);
             },
             _ -> backlogged.incrementAndGet());
@@ -72,6 +77,27 @@ class PerKeyWriteBatcherTest {
         mayCommit.release();
     }
 
+    @Test
+    void writesThatDidNotFitIntoTheirEntryAreProposedAgain() throws Exception {
+        mostInAnEntry = 2;
+        List<Writer> writers = IntStream.range(0, 6).mapToObj(this::write).toList();
+        mayCommit.release(4);
+
+        for (int i = 0; i < writers.size(); i++) {
+            assertThat(writers.get(i).applied().get().getClock()).isEqualTo(i);
+        }
+    }
+
+    @Test
+    void aWriteThatWasAppliedIsNotCalledRefusedBecauseTheRestOfItsBatchWas() {
+        mostInAnEntry = 1;
+        mostProposals = 2;
+        List<Writer> writers = IntStream.range(0, 3).mapToObj(this::write).toList();
+        mayCommit.release(3);
+
+        assertThatThrownBy(writers.get(1).applied()::get).hasCauseInstanceOf(OutcomeUnknown.class);
+    }
+
     /** Returns once the writer waits for its commit. */
     private Writer write(int number) {
         var applied =
@@ -87,11 +113,12 @@ class PerKeyWriteBatcherTest {
         return Command.newBuilder().setTick(Tick.newBuilder().setFrom(number)).build();
     }
 
-    private static Applied apply(Command command) {
+    private Applied apply(Command command) {
         return Applied.newBuilder()
                 .setClock(command.getTick().getFrom())
                 .addAllEach(command.getSeveral().getCommandsList().stream()
-                        .map(PerKeyWriteBatcherTest::apply)
+                        .limit(mostInAnEntry)
+.map(this::apply)
                         .toList())
                 .build();
     }

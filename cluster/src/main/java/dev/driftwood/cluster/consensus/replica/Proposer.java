@@ -12,8 +12,8 @@ import dev.driftwood.cluster.consensus.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -25,7 +25,8 @@ import java.util.function.Supplier;
  * also leaves a gap between its entries, so that more of them do.
  *
  * <p>Why a failure is named rightly: a command leaves the queue either into an entry or back to its caller, under one
- * lock. Only the second, or an entry that was refused before it reached the log, counts as not applied.
+ * lock. Only the second, or an entry that was refused before it reached the log, counts as not applied. A command returns
+ * to the queue only when its entry has been applied, and has deferred it.
  */
 final class Proposer {
     static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -34,21 +35,26 @@ final class Proposer {
 
     private static final int WORTH_AN_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES / 4;
 
+    private static final String NO_TIME = "the leader had no time for the command";
+
     @FunctionalInterface
     interface Log {
         /** Does not block. It fails with {@link NotApplied} if the entry will never be in a log. */
         CompletableFuture<List<Reply>> commit(Batch batch);
     }
 
-    private record Waiting(Command command, CompletableFuture<Reply> result) {
+    private record Waiting(Command command, Deadline deadline, CompletableFuture<Reply> result) {
         int bytes() {
             return command.getBody().size() + COMMAND_OVERHEAD_BYTES;
         }
     }
 
     private final Log log;
-    private final Queue<Waiting> queue = new ArrayDeque<>();
+    private final Deque<Waiting> queue = new ArrayDeque<>();
     private long queuedBytes;
+
+    /** Twice as many as fitted into the last entry, if that deferred any. So little is written to the log in vain. */
+    private long mostCommands = Integer.MAX_VALUE;
 
     /** Whether an entry is on its way or about to be, after which the queue will be looked at again. */
     private boolean draining;
@@ -66,7 +72,7 @@ final class Proposer {
     }
 
     Reply propose(Command command, Deadline deadline) throws NotApplied, OutcomeUnknown {
-        var waiting = new Waiting(command, new CompletableFuture<>());
+        var waiting = new Waiting(command, deadline, new CompletableFuture<>());
         if (enqueue(waiting)) {
             if (nextEntry.hasPassed() && !turn.hasQueuedThreads() && turn.tryAcquire()) {
                 commitNextEntry();
@@ -82,7 +88,7 @@ final class Proposer {
             Thread.currentThread().interrupt();
         }
         if (withdraw(waiting)) {
-            throw new NotApplied("the leader had no time for the command");
+            throw new NotApplied(NO_TIME);
         }
         throw new OutcomeUnknown("a majority has not confirmed the command in time");
     }
@@ -136,16 +142,36 @@ final class Proposer {
         entry.forEach(waiting -> batch.addCommands(waiting.command));
         Deadline afterGap = Deadline.after(gap.get());
         var _ = log.commit(batch.build()).whenComplete((results, failure) -> {
+            if (failure == null) {
+                putBackDeferred(entry, results);
+            }
             turn.release();
             if (endEntry(entry.size(), afterGap)) {
                 commitNextEntryLater();
             }
             for (int i = 0; i < entry.size(); i++) {
-                var _ = failure == null
-                        ? entry.get(i).result.complete(results.get(i))
-                        : entry.get(i).result.completeExceptionally(failure);
+                if (failure != null) {
+                    entry.get(i).result.completeExceptionally(failure);
+                } else if (!results.get(i).getDeferred()) {
+                    entry.get(i).result.complete(results.get(i));
+                }
             }
         });
+    }
+
+    /** They keep their order and go first. A caller whose deadline has passed may have left, and cannot withdraw its own. */
+    private synchronized void putBackDeferred(List<Waiting> entry, List<Reply> results) {
+        int applied = entry.size();
+        while (applied > 0 && results.get(applied - 1).getDeferred()) {
+            Waiting deferred = entry.get(--applied);
+            if (deferred.deadline.hasPassed()) {
+                deferred.result.completeExceptionally(new NotApplied(NO_TIME));
+            } else {
+                queue.addFirst(deferred);
+                queuedBytes += deferred.bytes();
+            }
+        }
+        mostCommands = applied < entry.size() ? 2L * applied : Math.max(mostCommands, 2L * applied);
     }
 
     /** Returns whether more commands are waiting. A lone writer would gain no company by a gap, nor would a backlog. */
@@ -160,7 +186,10 @@ final class Proposer {
     private synchronized List<Waiting> takeEntry() {
         var entry = new ArrayList<Waiting>();
         long bytes = 0;
-        while (!queue.isEmpty() && (entry.isEmpty() || bytes + queue.element().bytes() <= Groups.MAX_COMMAND_BYTES)) {
+        while (!queue.isEmpty()
+                && (entry.isEmpty()
+                        || (entry.size() < mostCommands
+                                && bytes + queue.element().bytes() <= Groups.MAX_COMMAND_BYTES))) {
             bytes += queue.element().bytes();
             entry.add(queue.remove());
         }

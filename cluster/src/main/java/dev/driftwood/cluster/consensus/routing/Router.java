@@ -260,7 +260,7 @@ public final class Router {
             case RESULT -> reply.getResult();
             case NOT_APPLIED -> throw new NotApplied(reply.getNotApplied());
             case NO_ROOM -> throw new NotApplied.NoRoom(reply.getNoRoom());
-            case UNKNOWN, APPLIED, MOVED, FROZEN, OUTCOME_NOT_SET -> throw new OutcomeUnknown(reply.getUnknown());
+            case UNKNOWN, APPLIED, MOVED, FROZEN, DEFERRED, OUTCOME_NOT_SET -> throw new OutcomeUnknown(reply.getUnknown());
         };
     }
 

@@ -20,18 +20,42 @@ import org.rocksdb.WriteOptions;
  * The database as one entry has changed it so far. Its commands keep coming back to the same few rows, such as counters
  * and the head of a popular key. Each row is therefore read from RocksDB once and written to it once, unless a scan has
  * to see it sooner. For the one thread that applies entries.
+ *
+ * <p>It counts the memory that the entry holds. The count follows from the commands and the rows alone, so all replicas find
+ * the entry full at the same point.
  */
 final class PendingWrites implements AutoCloseable {
+    /** An entry passes this only by the step that reaches it. */
+    static final long FULL_BYTES = 4 << 20;
+
+    /** What a row costs in these maps, beside its key and its value. */
+    private static final int ROW_OVERHEAD_BYTES = 160;
+
     private final RocksDB db;
     private final WriteBatchWithIndex batch = new WriteBatchWithIndex(true);
 
-    /** Every row that was read or written. Empty stands for absent. */
+    /** Every row that was written, or was read before the entry was full. Empty stands for absent. */
     private final Map<ByteString, Optional<ByteString>> known = new HashMap<>();
 
     private final NavigableMap<byte[], Optional<ByteString>> notInBatch = new TreeMap<>(Arrays::compareUnsigned);
 
+    private long heldBytes;
+
     PendingWrites(RocksDB db) {
         this.db = db;
+    }
+
+    boolean isFull() {
+        return heldBytes >= FULL_BYTES;
+    }
+
+    /** Counts memory that the entry holds elsewhere. */
+    void hold(long bytes) {
+        heldBytes += bytes;
+    }
+
+    void release(long bytes) {
+        heldBytes -= bytes;
     }
 
     Optional<ByteString> get(byte[] key) throws RocksDBException {
@@ -40,14 +64,22 @@ final class PendingWrites implements AutoCloseable {
         if (value == null) {
             byte[] stored = db.get(key);
             value = stored == null ? Optional.empty() : Optional.of(unsafeWrap(stored));
-            known.put(wrapped, value);
+            if (!isFull()) {
+                known.put(wrapped, value);
+                hold(bytesOf(key, value));
+            }
         }
         return value;
     }
 
     void set(byte[] key, Optional<ByteString> value) {
         known.put(unsafeWrap(key), value);
-        notInBatch.put(key, value);
+        Optional<ByteString> replaced = notInBatch.put(key, value);
+        hold(bytesOf(key, value) - (replaced == null ? 0 : bytesOf(key, replaced)));
+    }
+
+    private static long bytesOf(byte[] key, Optional<ByteString> value) {
+        return (long) ROW_OVERHEAD_BYTES + key.length + value.orElse(ByteString.EMPTY).size();
     }
 
     /** It sees only those writes that were {@link #reveal revealed} before each of its steps. */

@@ -24,6 +24,9 @@ import org.rocksdb.Slice;
  * writes for a command. Closing it frees the scans that the machine abandoned.
  */
 final class RocksTable implements Table, AutoCloseable {
+    /** About what RocksDB allocates for an iterator. */
+    private static final int CURSOR_BYTES = 4 << 10;
+
     private final RocksDB db;
     private final ReadOptions reading;
     private final @Nullable PendingWrites pending;
@@ -65,6 +68,9 @@ final class RocksTable implements Table, AutoCloseable {
         return () -> {
             var cursor = new Cursor(stored(from), to.isEmpty() ? endOfMachine() : stored(to));
             cursors.add(cursor);
+            if (pending != null) {
+                pending.hold(CURSOR_BYTES);
+            }
             return new Scan(cursor);
         };
     }
@@ -80,6 +86,11 @@ final class RocksTable implements Table, AutoCloseable {
     }
 
     @Override
+    public boolean isEntryFull() {
+        return pending != null && pending.isFull();
+    }
+
+    @Override
     public Table of(MachineId other) {
         checkOpen();
         others.add(new RocksTable(db, reading, pending, other.value()));
@@ -91,6 +102,9 @@ final class RocksTable implements Table, AutoCloseable {
         closed = true;
         others.forEach(RocksTable::close);
         cursors.forEach(Cursor::close);
+        if (pending != null) {
+            pending.release((long) CURSOR_BYTES * cursors.size());
+        }
     }
 
     private byte[] stored(ByteString key) {

@@ -60,6 +60,8 @@ public final class State implements AutoCloseable {
             .setRosterIndex(Roster.UNKNOWN.index())
             .build();
 
+    private static final Reply DEFERRED = Reply.newBuilder().setDeferred(true).build();
+
     private final GroupId group;
     private final StateMemory memory;
     private final RocksDB db;
@@ -135,7 +137,10 @@ public final class State implements AutoCloseable {
         return new NotApplied("this node's replica of " + group + " is damaged");
     }
 
-    /** Applies an entry of commands, and returns what becomes of each, in order. */
+    /**
+     * Applies an entry of commands, and returns what becomes of each, in order. A small command can touch large rows and
+     * have a large reply, so once the entry holds as much memory as it may, the rest are deferred and have no effect.
+     */
     public List<Reply> apply(long term, long index, List<Command> commands, Machines machines) {
         var next = new Mark(
                 group,
@@ -151,7 +156,9 @@ public final class State implements AutoCloseable {
         var replies = new ArrayList<Reply>(commands.size());
         try (var pending = new PendingWrites(db)) {
             for (Command command : commands) {
-                if (command.getMachine() == Lineage.SPLIT_STEP) {
+                if (pending.isFull()) {
+                    replies.add(DEFERRED);
+                } else if (command.getMachine() == Lineage.SPLIT_STEP) {
                     Mark before = next;
                     next = split(command, before, pending, machines);
                     replies.add(
@@ -166,6 +173,7 @@ public final class State implements AutoCloseable {
                     Context context = next.context;
                     replies.add(
                             next.lineage().turnAway(command).orElseGet(() -> run(command, pending, context, machines)));
+                    pending.hold(replies.getLast().getResult().size());
                 }
             }
             commit(pending, next);

@@ -1,5 +1,10 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.Alarms;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.concurrent.FutureTask;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +64,45 @@ class ProposerTest {
             assertThat(propose("next", Duration.ofMinutes(1))).isEqualTo("next");
             assertThat(logged).containsExactly("in the log", "next");
         }
+    }
+
+    @Test
+    void commandsThatAnEntryDefersAreAppliedOnceAndInOrderAndFewAreLoggedInVain() throws Exception {
+        var first = new CompletableFuture<List<Reply>>();
+        var applied = new CopyOnWriteArrayList<Command>();
+        var sizes = new CopyOnWriteArrayList<Integer>();
+        var twoAtATime = new Proposer(
+                batch -> {
+                    sizes.add(batch.getCommandsCount());
+                    var replies = new ArrayList<Reply>();
+                    for (Command command : batch.getCommandsList()) {
+                        replies.add(
+                                replies.size() < 2 && applied.add(command)
+                                        ? Reply.newBuilder().setResult(command.getBody()).build()
+                                        : Reply.newBuilder().setDeferred(true).build());
+                    }
+                    return first.thenApply(_ -> replies);
+                },
+                () -> Duration.ZERO);
+        List<Command> commands = IntStream.range(0, 11)
+                .mapToObj(i -> Command.newBuilder().setBody(ByteString.copyFromUtf8("" + i)).build())
+                .toList();
+        var replies = new ArrayList<FutureTask<Reply>>();
+        for (Command command : commands) {
+            replies.add(new FutureTask<>(() -> twoAtATime.propose(command, Deadline.after(Duration.ofMinutes(1)))));
+            Thread caller = Thread.ofPlatform().start(replies.getLast());
+            while (Stream.of(caller.getStackTrace()).noneMatch(frame -> frame.getClassName().equals(Alarms.class.getName()))) {
+                Thread.onSpinWait();
+            }
+        }
+
+        first.complete(List.of());
+
+        for (int i = 0; i < commands.size(); i++) {
+            assertThat(replies.get(i).get().getResult()).isEqualTo(commands.get(i).getBody());
+        }
+        assertThat(applied).isEqualTo(commands);
+        assertThat(sizes).containsExactly(1, 10, 4, 4, 4, 2);
     }
 
     private String propose(String body, Duration patience) throws NotApplied, OutcomeUnknown {

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +130,34 @@ class StateTest {
     }
 
     @Test
+    void anEntryOfSmallCommandsWithLargeRepliesHoldsLittleAndDefersTheRest() throws Exception {
+        machines.register(new Counter(new MachineId(3), 1 << 20, 0));
+        try (var state = new State(GroupId.MAP, folder, memory)) {
+            List<Reply> replies = state.apply(1, 0, Collections.nCopies(100, command(3, 0)), machines);
+
+            assertThat(replies.subList(0, 4)).allMatch(Reply::hasResult);
+            assertThat(replies.subList(4, 100)).allMatch(Reply::getDeferred);
+            assertThat(state.<Integer>read(3, (view, _) -> Counter.countIn(view))).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void aReplicaThatHasRestartedDefersTheSameCommandsAsOneThatHasNot() throws Exception {
+        machines.register(new Counter(new MachineId(3), 0, 100_000));
+        List<Command> commands = Collections.nCopies(100, command(3, 0));
+        List<Reply> expected;
+        try (var state = new State(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, commands, machines);
+            state.flush();
+            expected = state.apply(1, 1, commands, machines);
+        }
+        try (var state = new State(GroupId.MAP, folder, memory)) {
+            assertThat(state.apply(1, 1, commands, machines)).isEqualTo(expected);
+        }
+        assertThat(expected).filteredOn(Reply::hasResult).hasSizeBetween(1, (int) PendingWrites.FULL_BYTES / 100_000 + 1);
+    }
+
+    @Test
     void misuseIsAnExceptionRatherThanACrashOfTheProcess() throws Exception {
         var state = new State(GroupId.MAP, folder, memory);
         TableView kept = state.read(1, (view, _) -> view);
@@ -183,6 +212,28 @@ class StateTest {
             key[i] = ALPHABET[random.nextInt(ALPHABET.length)];
         }
         return ByteString.copyFrom(key);
+    }
+
+    /** Counts its commands. Each has a reply and writes a new row, of these sizes. */
+    private record Counter(MachineId id, int replyBytes, int rowBytes) implements Machine {
+        static int countIn(TableView view) {
+            return view.get(ByteString.EMPTY)
+                    .map(count -> Integer.parseInt(count.toStringUtf8()))
+                    .orElse(0);
+        }
+
+        @Override
+        public ByteString apply(ByteString command, Table state, Context context) {
+            ByteString count = ByteString.copyFromUtf8(Integer.toString(countIn(state) + 1));
+            state.put(ByteString.EMPTY, count);
+            state.put(count, ByteString.copyFrom(new byte[rowBytes]));
+            return ByteString.copyFrom(new byte[replyBytes]);
+        }
+
+        @Override
+        public ByteString query(ByteString query, TableView state, Context context) {
+            return query;
+        }
     }
 
     /** Fills one row with noise from the seed in its command, or deletes that row if the seed is 0. */

@@ -1,0 +1,115 @@
+package dev.driftwood.invocation.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.state.Machines;
+import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.state.StateMemory;
+import dev.driftwood.cluster.consensus.wire.Command;
+import dev.driftwood.cluster.consensus.wire.Reply;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Request;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A home's commands are small, and the records that they touch can be large. No entry of its log holds many of those. */
+class LargeRecordsTest implements GroupCalls {
+    private static final ShardId HOME = new ShardId(1);
+    private static final int MOST_HELD_BYTES = 6 << 20;
+    private static final int RESULT_BYTES = 768 << 10;
+    private static final int ARGUMENT_BYTES = 64 << 10;
+
+    private static final FirstStep LARGE_ENDING = FirstStep.newBuilder()
+            .setEnding(Ending.newBuilder().setResult("x".repeat(RESULT_BYTES)))
+            .build();
+
+    private final HomeMachine machine = new HomeMachine();
+    private final Machines machines = new Machines();
+    private final StateMemory memory = new StateMemory(32 << 20);
+    private final Homes homes = new Homes(this);
+    private final List<Command> log = new ArrayList<>();
+    private final State state;
+
+    LargeRecordsTest(@TempDir Path folder) {
+        machines.register(machine);
+        state = new State(HOME, folder, memory);
+    }
+
+    @AfterEach
+    void close() {
+        state.close();
+        memory.close();
+    }
+
+    @Test
+    void resendsOfAnInvocationWithALargeResultDoNotAllGetItFromOneEntry() throws Exception {
+        homes.accept(request("id", 1, ""), LARGE_ENDING);
+        homes.accept(request("id", 2, ""), FirstStep.getDefaultInstance());
+
+        List<Reply> replies = state.apply(1, log.size(), Collections.nCopies(100, log.getLast()), machines);
+
+        assertThat(replies.stream().mapToInt(Reply::getSerializedSize).sum()).isBetween(RESULT_BYTES, MOST_HELD_BYTES);
+    }
+
+    @Test
+    void largeRecordsExpireAFewAtATimeUntilAllAreGone() throws Exception {
+        int records = 40;
+        for (int i = 0; i < records; i++) {
+            homes.accept(request("id-" + i, i, ""), LARGE_ENDING);
+        }
+
+        int commands = 1;
+        while (homes.expire(HOME, Retention.DEFAULT.periodsKept())) {
+            commands++;
+        }
+
+        assertThat(commands).isGreaterThanOrEqualTo(records * RESULT_BYTES / MOST_HELD_BYTES);
+        assertThat(homes.find("id-" + (records - 1))).isEmpty();
+    }
+
+    @Test
+    void invocationsWithLargeArgumentsAreAgedAFewAtATimeUntilAllAre() throws Exception {
+        int records = 300;
+        var ages = new HashMap<Long, Long>();
+        for (int i = 0; i < records; i++) {
+            Request request = request("id-" + i, i, " ".repeat(ARGUMENT_BYTES));
+            ages.put(homes.accept(request, FirstStep.getDefaultInstance()).getEntry().getSequence(), 1000L + i);
+        }
+
+        homes.age(HOME, ages);
+
+        assertThat(log.size() - records).isGreaterThanOrEqualTo(records * ARGUMENT_BYTES / MOST_HELD_BYTES);
+        for (int i = 0; i < records; i++) {
+            assertThat(homes.find("id-" + i).orElseThrow().getAgeMillis()).isEqualTo(1000 + i);
+        }
+    }
+
+    @Override
+    public ByteString propose(Recipient to, MachineId id, ByteString body, Deadline deadline) {
+        log.add(Command.newBuilder().setMachine(id.value()).setBody(body).build());
+        return state.apply(1, log.size() - 1, List.of(log.getLast()), machines).getFirst().getResult();
+    }
+
+    @Override
+    public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
+        return state.read(id.value(), (view, context) -> machine.query(query, view, context));
+    }
+
+    private static Request request(String id, long seed, String arguments) {
+        return Request.newBuilder().setId(id).setSeed(seed).setArguments(arguments).build();
+    }
+}
