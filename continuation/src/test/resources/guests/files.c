@@ -157,6 +157,61 @@ static void write_under_an_open_lock(void) {
   CHECK(unlink("/b/lock") == 0);
 }
 
+static void spin_after_closing(void) {
+  put("/b/out", "closed");
+  for (volatile int forever = 1; forever;) {}
+}
+
+/* Another client writes b/data when this is looked up. */
+static void let_another_write(void) { CHECK(open("/b/turn", O_RDONLY) < 0); }
+
+static void only_touch(void) {
+  int file = open("/b/data", O_RDWR | O_CREAT);
+  let_another_write();
+  CHECK(mkdir("/b/folder", 0777) == 0 && close(file) == 0 && stat("/b/data", &facts) == 0 && facts.st_size == 7);
+}
+
+static void write_after_renaming(void) {
+  int file = open("/b/data", O_RDWR | O_APPEND);
+  let_another_write();
+  CHECK(rename("/b/data", "/b/out") == 0 && write(file, " last", 5) == 5 && close(file) == 0);
+}
+
+static void edit_after_renaming(void) {
+  char byte;
+  int file = open("/b/data", O_RDWR);
+  CHECK(read(file, &byte, 1) == 1);
+  let_another_write();
+  CHECK(rename("/b/data", "/b/out") == 0 && pwrite(file, &byte, 1, 0) == 1 && close(file) == 0);
+}
+
+static void edit_around_an_own_append(void) {
+  int file = open("/b/data", O_RDWR);
+  CHECK(write(file, "x", 1) == 1);
+  let_another_write();
+  dw_append("b/data", "", 0);
+  CHECK(close(file) == 0);
+}
+
+static void read_across_a_lock(void) {
+  char text[4] = "";
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/folder", 0777) == 0 && read(file, text, 3) == 3 && strcmp(text, "old") == 0);
+}
+
+static void replace_without_a_lock(void) {
+  get("/b/data");
+  let_another_write();
+  put("/b/data", "last");
+}
+
+static void fail_after_closing_one_of_two(void) {
+  int first = open("/b/out", O_WRONLY | O_CREAT), second = open("/b/out", O_WRONLY);
+  CHECK(second >= 0 && write(first, "closed", 6) == 6 && close(first) == 0);
+  exit(1);
+}
+
 static void fill_scratch(void) {
   static char block[1 << 20];
   int file = open("large", O_WRONLY | O_CREAT), blocks = 0;
@@ -318,7 +373,9 @@ int main(int argc, char **argv) {
   } cases[] = {CASE(append_and_truncate), CASE(unlink_while_open), CASE(rename_temporary), CASE(fail_after_closing),
                CASE(write_view_after_closing), CASE(fork_after_closing), CASE(misspelt_bucket),
                CASE(files_without_folders), CASE(write_under_an_open_lock),
-               CASE(relative_folders),
+               CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
+               CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
+               CASE(replace_without_a_lock), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};

@@ -96,17 +96,19 @@ final class BucketFileSystem implements FileSystem {
         if (!isKey(name)) {
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
+        environment.locks.beforeRelease(name);
         Inode unsaved = environment.inodes.unsavedAt(name);
         // It may be a lock that has not been created yet. Files that were closed under it need it to be.
         environment.writeBehind.beforeEffect(unsaved);
         // Nothing of a file that was created exclusively has reached the store, and what is there is not this file.
         ObjectStatus object = unsaved != null && unsaved.isExclusive ? null : environment.lookUps.stat(name, unsaved);
         if (object != null && !object.isSurelyMissing()) {
-            environment.effects.perform(new Effect.Delete(name, new Condition.Always()));
+            deleteObject(name);
         } else if (unsaved == null) {
             // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
+        environment.locks.release(name);
         unlinkFilesAt(name, object == null ? null : object.ifPermitted());
         keepParentOf(name);
     }
@@ -122,7 +124,7 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
         var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
         Errno.require(environment.effects.mutate(0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
-        environment.descriptors.revalidateWritableFiles();
+        environment.locks.take(marker.key());
     }
 
     @Override
@@ -130,6 +132,7 @@ final class BucketFileSystem implements FileSystem {
         if (!isKey(name)) {
             throw new Errno.Raised(isFolder(name) ? Errno.BUSY : Errno.NO_ENTRY);
         }
+        environment.locks.beforeRelease(name + "/");
         FolderStatus folder = environment.lookUps.folder(name);
         Errno.require(!folder.hasEntries() && localNamesIn(name).isEmpty(), Errno.NOT_EMPTY);
         if (folder.markerVersion() > 0) {
@@ -140,6 +143,7 @@ final class BucketFileSystem implements FileSystem {
             Errno.require(!folder.exists(), Errno.BUSY);
             throw new Errno.Raised(stat(name).isPresent() ? Errno.NOT_DIRECTORY : Errno.NO_ENTRY);
         }
+        environment.locks.release(name + "/");
         emptiedFolders.remove(name);
         keepParentOf(name);
     }
@@ -147,10 +151,13 @@ final class BucketFileSystem implements FileSystem {
     /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */
     @Override
     public void rename(String name, Namespace.Location target) {
+        environment.locks.beforeRelease(name);
         Inode unsaved = environment.inodes.unsavedAt(name);
-        if (unsaved != null && unsaved.dependsOnStoredVersion()) {
-            // Only saving it under its old name joins its changes to the stored version, or finds that they conflict.
-            environment.writeBehind.saveNow(unsaved);
+        for (Inode inode : environment.inodes.storedAt(name)) {
+            if (inode.hasUnsavedChanges() && (inode.dependsOnStoredVersion() || !inode.equals(unsaved))) {
+                // Only saving it under its old name joins its changes to the stored version, or finds a conflict.
+                environment.writeBehind.saveNow(inode);
+            }
         }
         environment.writeBehind.beforeEffect(unsaved);
         Answer.Found old = null;
@@ -197,12 +204,28 @@ final class BucketFileSystem implements FileSystem {
     /** The key has been deleted or replaced. Descriptors that are open on it keep what they had. */
     void unlinkFilesAt(String key, Answer.@Nullable Found last) {
         environment.inodes.storedAt(key).forEach(inode -> environment.inodes.unlink(inode, last));
+        environment.reads.forget(key);
+    }
+
+    private void deleteObject(String key) {
+        Condition condition =
+                environment.reads.readUnderLock(key).map(Pin::isCurrent).orElseGet(Condition.Always::new);
+        if (environment.effects.perform(new Effect.Delete(key, condition)) instanceof Answer.ConditionFailed) {
+            throw WriteBehind.conflict(key, "changed");
+        }
     }
 
     private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {
         pinFilesAt(newKey);
         Pin oldObject = old == null ? null : new Pin(name, old.version(), old.size());
-        place(unsaved != null ? unsaved : load(name, Objects.requireNonNull(old)), newKey, oldObject);
+        Inode moved = unsaved != null ? unsaved : load(name, Objects.requireNonNull(old));
+        place(moved, newKey, oldObject);
+        // They were opened on versions that others have replaced. What they write from now on must still be saved.
+        environment.descriptors.files().stream()
+                .filter(file -> file.isWritable && environment.inodes.storedAt(name).contains(file.inode))
+                .forEach(file -> file.moveTo(moved));
+        environment.reads.rename(name, newKey);
+        environment.locks.release(name);
         unlinkFilesAt(name, old);
         keepParentOf(name);
     }
@@ -220,14 +243,16 @@ final class BucketFileSystem implements FileSystem {
         Answer.Bytes contents = found.size() == 0
                 ? new Answer.Bytes(MemorySegment.NULL)
                 : environment.effects.read(new Pin(key, found.version(), found.size()).read(0, found.size()));
+        environment.reads.noteCopied(new Pin(key, found.version(), found.size()));
         Inode inode = openVersion(key, found);
         inode.load(contents);
         return inode;
     }
 
     private void place(Inode inode, String key, @Nullable Pin oldObject) {
+        Pin required = environment.reads.readUnderLock(key).orElse(null);
         unlinkFilesAt(key, null);
-        environment.inodes.renameIntoStore(inode, key);
+        environment.inodes.renameIntoStore(inode, key, required);
         environment.writeBehind.makeDueAfterRename(inode, oldObject);
     }
 
@@ -241,7 +266,9 @@ final class BucketFileSystem implements FileSystem {
     private @Nullable Inode lookUpAndOpen(String key, OpenMode mode) {
         if (mode.exclusive()) {
             Errno.require(environment.lookUps.stat(key, null).ifPermitted() == null, Errno.EXISTS);
-            return create(key, Change.CREATED, mode);
+            Inode created = create(key, Change.CREATED, mode);
+            environment.locks.take(key);
+            return created;
         }
         ObjectStatus object =
                 mode.truncate() ? environment.lookUps.stat(key, null) : environment.lookUps.open(key, null);
@@ -269,6 +296,9 @@ final class BucketFileSystem implements FileSystem {
 
     private Inode create(String key, Change change, OpenMode mode) {
         environment.writeBehind.requireMayWrite();
+        if (change == Change.CREATED) {
+            environment.reads.forget(key);
+        }
         var now = environment.entropy.stamp();
         return environment.inodes.add(InodeState.newBuilder()
                 .setName(key)

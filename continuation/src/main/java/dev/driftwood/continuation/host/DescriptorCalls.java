@@ -185,12 +185,10 @@ final class DescriptorCalls {
         };
     }
 
-    /** A file is saved when the last descriptor that could have written it is closed, or else the very last. */
+    /** A file is saved when a descriptor that could have written it is closed, or any other while there is none. */
     private static void close(Environment environment, int number) {
         if (environment.descriptors.get(number) instanceof OpenFile closed
-                && environment.descriptors.files().stream()
-                        .noneMatch(other ->
-                                !other.equals(closed) && other.inode.equals(closed.inode) && other.isWritable)) {
+                && (closed.isWritable || !environment.descriptors.mayWrite(closed.inode))) {
             environment.writeBehind.makeDue(closed.inode);
         }
         environment.descriptors.remove(number);

@@ -96,12 +96,8 @@ final class Descriptors {
                         : descriptor);
     }
 
-    /**
-     * The function has taken a lock. As on NFS, the files that it may go on to change are looked up again, since it may
-     * have opened them before the lock's last holder saved them. Files that it only reads keep their versions.
-     */
-    void revalidateWritableFiles() {
-        files().stream().filter(file -> file.isWritable).forEach(file -> file.inode.revalidate());
+    boolean mayWrite(Inode inode) {
+        return files().stream().anyMatch(file -> file.isWritable && file.inode.equals(inode));
     }
 
     /** A scratch folder has been renamed, and descriptors that are open on it or below it stay with it. */

@@ -33,6 +33,8 @@ public final class Environment {
     final Inodes inodes;
     final Descriptors descriptors;
     final WriteBehind writeBehind;
+    final Locks locks;
+    final ReadSet reads;
     final LookUps lookUps;
     final Namespace namespace;
     final ProcessInputs process;
@@ -71,6 +73,8 @@ public final class Environment {
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
+        this.locks = new Locks(this, owned.getLocksList());
+        this.reads = new ReadSet(this, owned.getReadsList());
         this.lookUps = new LookUps(this, owned.getLookUpsList());
         this.namespace = new Namespace(this, owned.getNamespace());
         this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
@@ -111,6 +115,8 @@ public final class Environment {
                 .setStdinPosition(process.inputPosition())
                 .addAllInodes(inodes.toWire())
                 .setWriteBehind(writeBehind.toWire())
+                .addAllLocks(locks.toWire())
+                .addAllReads(reads.toWire())
                 .setNamespace(namespace.toWire())
                 .addAllLookUps(lookUps.toWire())
                 .setStdout(stdout.copy())
@@ -213,8 +219,7 @@ public final class Environment {
         return new Outcome.Returned(result, stdout.text(), stderr.text());
     }
 
-    /** How it has ended, with nothing more saved. */
-    public Outcome outcome() {
+    private Outcome outcome() {
         String logged = stderr.text();
         if (failure == null) {
             return new Outcome.Succeeded(stdout.text(), logged);
@@ -239,7 +244,7 @@ public final class Environment {
         return new Usage(cpu, effects.performed(), effects.writtenBytes(), looks.seen());
     }
 
-    /** A function reads its own writes: every descriptor on the key moves to the new version. */
+    /** A function reads its own writes: every descriptor on the key moves to the new version, unless it has edits. */
     void repin(String key, Answer.Written written) {
         var pin = new Pin(key, written.version(), written.size());
         descriptors.repinObjects(pin);

@@ -43,6 +43,9 @@ final class Inode {
     /** Null if the object must be looked up before it is used. */
     private @Nullable Pin pin;
 
+    /** A lock has been taken since it was pinned, so its version may be older than what the lock protects. */
+    private boolean wasPinnedBeforeLock;
+
     /** The object's size when this file was first pinned, not counting what had been appended here by then. */
     private long firstSize;
 
@@ -56,6 +59,7 @@ final class Inode {
         accessed = state.getAccessed();
         change = state.getChange();
         firstSize = state.getFirstSize();
+        wasPinnedBeforeLock = state.getPinnedBeforeLock();
         pin = state.getPinned() ? new Pin(name, state.getVersion(), state.getSize()) : null;
         Environment.requireSound(
                 state.getSize() >= 0
@@ -80,6 +84,7 @@ final class Inode {
                 .setAccessed(accessed)
                 .setChange(change)
                 .setFirstSize(firstSize)
+                .setPinnedBeforeLock(wasPinnedBeforeLock)
                 .setDraft(draft.copy());
         if (pin != null) {
             state.setPinned(true).setVersion(pin.version()).setSize(pin.size());
@@ -115,6 +120,14 @@ final class Inode {
         return pin == null && change == Change.APPENDED;
     }
 
+    boolean isAppending() {
+        return change == Change.APPENDED;
+    }
+
+    long firstSize() {
+        return firstSize;
+    }
+
     /** Where the bytes that were appended blindly begin. */
     long startOfBlindAppends(Environment environment) {
         keepCurrentVersion(environment);
@@ -133,7 +146,9 @@ final class Inode {
     }
 
     long size(Environment environment) {
-        return (isWhole() ? 0 : pin(environment).size()) + draft.size();
+        long storedBytes = isWhole() ? 0 : pin(environment).size();
+        noteRead(environment, 0, 0);
+        return storedBytes + draft.size();
     }
 
     /** The bytes, fewer only at the end. Copy them before the next call. */
@@ -142,6 +157,7 @@ final class Inode {
         long from = Math.clamp(offset - draftStart, 0, draft.size());
         long storedBytes = Math.clamp(draftStart - offset, 0, length);
         MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
+        noteRead(environment, offset, length);
         if (storedBytes == 0) {
             return new Answer.Bytes(drafted);
         }
@@ -177,13 +193,20 @@ final class Inode {
         modified = environment.entropy.stamp();
     }
 
-    /** As {@code O_TRUNC} does. What it will hold then depends on no earlier version. */
+    /** As {@code O_TRUNC} does. */
     void replace(Environment environment) {
         if (isAppendingBlindly() && draft.size() > 0) {
             pin(environment);
         }
+        Optional<Pin> required = isScratch() ? Optional.empty() : environment.reads.readUnderLock(name);
         draft.free();
-        change = Change.REPLACED;
+        if (required.isPresent()) {
+            change = Change.EDITED;
+            pin = required.get();
+        } else {
+            change = Change.REPLACED;
+            environment.reads.forget(name);
+        }
         modified = environment.entropy.stamp();
     }
 
@@ -195,20 +218,21 @@ final class Inode {
         change = Change.EDITED;
     }
 
-    /** The draft must be all that it holds. */
-    void moveToStore(String key) {
+    /** The draft must be all that it holds. It replaces the required version, or else any. */
+    void moveToStore(String key, @Nullable Pin required) {
         scratchNumber = 0;
         name = key;
-        change = Change.REPLACED;
+        change = required == null ? Change.REPLACED : Change.EDITED;
         isExclusive = false;
-        pin = null;
+        pin = required;
     }
 
-    /** Unless it has been written, its next use looks the object up again. */
-    void revalidate() {
-        if (isLinked && !isExclusive && (change == Change.NONE || change == Change.CREATED)) {
+    /** If it is open for writing and reads from the store, its next use looks the object up again. */
+    void noteLockTaken(boolean isWritable) {
+        if (isWritable && !isExclusive && !isWhole()) {
             pin = null;
         }
+        wasPinnedBeforeLock = pin != null && !isExclusive && !isWhole();
     }
 
     void pinTo(Answer.Found found) {
@@ -231,10 +255,12 @@ final class Inode {
         isExclusive = false;
     }
 
-    /** The function has written this key, through this file or any other way. Unsaved changes are kept. */
+    /** The function has written this key, through this file or any other way. Edits keep their condition. */
     void repin(Pin written) {
-        setPin(written);
-        change = change == Change.CREATED && !isExclusive ? Change.NONE : change;
+        if (change != Change.EDITED) {
+            setPin(written);
+            change = onlyNeedsToExist() ? Change.NONE : change;
+        }
     }
 
     /** The effect that saves it. Building it copies the draft. It is unseen if nothing will be pinned to its result. */
@@ -247,7 +273,8 @@ final class Inode {
             case APPENDED -> new Effect.Append(name, bytes);
             case EDITED ->
                 new Effect.Write(name, bytes, Objects.requireNonNull(pin).isCurrent());
-            default -> new Effect.Write(name, bytes, new Condition.Always(), Optional.empty(), isUnseen);
+            case REPLACED -> new Effect.Write(name, bytes, new Condition.Always(), Optional.empty(), isUnseen);
+            case NONE, CREATED, UNRECOGNIZED -> throw new IllegalStateException(name + " has nothing to save");
         };
     }
 
@@ -276,10 +303,19 @@ final class Inode {
             firstSize = known.size();
         }
         pin = known;
+        wasPinnedBeforeLock = false;
+    }
+
+    private void noteRead(Environment environment, long offset, long length) {
+        if (pin != null && isLinked && change != Change.REPLACED) {
+            environment.reads.note(pin, offset, length, wasPinnedBeforeLock);
+        }
     }
 
     private Pin pin(Environment environment) {
         if (pin == null) {
+            // Finding an object would leave a file that is due with nothing to save.
+            environment.writeBehind.beforeRead();
             // A function that may only append cannot learn what is there, and sees just what it has added.
             Answer.Found found = environment.lookUps.open(name, this).ifPermitted();
             if (found != null) {
@@ -287,9 +323,9 @@ final class Inode {
             }
         }
         if (pin == null) {
-            pin = Pin.none(name);
+            setPin(Pin.none(name));
         }
-        return pin;
+        return Objects.requireNonNull(pin);
     }
 
     /** Fetches as much of the stored version as is kept, and checks that the draft may then reach the given size. */
@@ -300,6 +336,9 @@ final class Inode {
             return;
         }
         Pin base = pin(environment);
+        if (isLinked) {
+            environment.reads.requireCurrent(name, base.version());
+        }
         long storedBytes = Math.min(base.size(), keptBytes);
         environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));
         if (storedBytes > 0) {

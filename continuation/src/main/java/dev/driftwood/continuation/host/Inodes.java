@@ -110,9 +110,9 @@ final class Inodes {
         scratchByName.put(name, inode);
     }
 
-    void renameIntoStore(Inode inode, String key) {
+    void renameIntoStore(Inode inode, String key, @Nullable Pin required) {
         rename(inode, key);
-        inode.moveToStore(key);
+        inode.moveToStore(key, required);
     }
 
     /** For a stored file, {@code last} is the version that its key had. */

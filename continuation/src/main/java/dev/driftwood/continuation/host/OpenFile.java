@@ -13,7 +13,7 @@ final class OpenFile implements Descriptor {
 
     static final int ALL_FLAGS = 31;
 
-    final Inode inode;
+    Inode inode;
     final boolean isReadable;
     final boolean isWritable;
 
@@ -44,6 +44,19 @@ final class OpenFile implements Descriptor {
             position = inode.startOfBlindAppends(environment) - position;
         }
         return position;
+    }
+
+    /** Its file has been renamed, and the other inode stands for it now. Its own has no unsaved changes. */
+    void moveTo(Inode renamed) {
+        settlePosition();
+        inode = renamed;
+    }
+
+    /** Stops counting from the start of its blind appends, if that is known, since there may be others. */
+    void settlePosition() {
+        if (position < 0 && !inode.isAppendingBlindly()) {
+            position = inode.firstSize() - position;
+        }
     }
 
     void seek(long newPosition) {

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
@@ -187,19 +188,32 @@ final class SdkCalls {
                 environment,
                 call,
                 call.u32(5),
-                (key, bytes) -> new Effect.Write(key, bytes, condition, type, isUnseen && !environment.hasOpen(key)));
+                (key, bytes) -> new Effect.Write(key, bytes, condition, type, isUnseen && !environment.hasOpen(key)),
+                (key, _) -> {
+                    environment.reads.forget(key);
+                    if (condition instanceof Condition.IfAbsent) {
+                        environment.locks.take(key);
+                    }
+                });
     }
 
     static long append(Environment environment, Arguments call) {
-        return mutate(environment, call, call.u32(4), Effect.Append::new);
+        return mutate(
+                environment,
+                call,
+                call.u32(4),
+                Effect.Append::new,
+                (key, written) -> environment.reads.noteAppended(key, call.u32(3), written));
     }
 
     static long delete(Environment environment, Arguments call) {
         var delete = new Effect.Delete(key(environment, call, 0), condition(call.i64(2)));
+        environment.locks.beforeRelease(delete.key());
         environment.namespace.buckets.pinFilesAt(delete.key());
         if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
             return CONDITION_FAILED;
         }
+        environment.locks.release(delete.key());
         environment.namespace.buckets.unlinkFilesAt(delete.key(), null);
         return DONE;
     }
@@ -220,13 +234,15 @@ final class SdkCalls {
             Environment environment,
             Arguments call,
             long infoAddress,
-            BiFunction<String, ByteString, Effect.Mutation> kind) {
+            BiFunction<String, ByteString, Effect.Mutation> kind,
+            BiConsumer<String, Answer.Written> afterwards) {
         String key = key(environment, call, 0);
         MemorySegment bytes = environment.memory.bytes(call.u32(2), call.u32(3));
         Struct info = environment.memory.struct(infoAddress, INFO_BYTES);
         Answer answer = environment.effects.mutate(
                 bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
         if (answer instanceof Answer.Written written) {
+            afterwards.accept(key, written);
             environment.repin(key, written);
             return infoAddress == NOWHERE ? DONE : putInfo(info, 0, written.version(), written.size());
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Creating a file with {@code O_EXCL} is delayed in the same way. Programs use that as a lock, so the object is
  * created before any later look-up or write, whether or not the file has been closed. Only reads of versions that are
- * already pinned may pass it. If another invocation has created the object meanwhile, this one fails, and has then done
+ * already pinned may pass it, and {@link Locks} says why those lose nothing. If another invocation has created the object meanwhile, this one fails, and has then done
  * nothing under a lock that it never held.
  *
  * <p>A flush suspends the host call that needed it before that call has changed anything. When the call is repeated, the
@@ -156,17 +156,23 @@ final class WriteBehind {
         boolean isUnseen = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
+        if (inode.isAppending()) {
+            environment.reads.verifyBeforeAppending(inode.name);
+        }
         Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen));
-        boolean wasLock = inode.isExclusive;
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
-            throw conflict(inode.name, wasLock ? "created" : "changed");
+            throw conflict(inode.name, inode.isExclusive ? "created" : "changed");
         }
         cancel(inode);
         if (answer instanceof Answer.Written written) {
-            inode.saved(written);
-            if (wasLock) {
-                environment.descriptors.revalidateWritableFiles();
+            if (inode.isAppending()) {
+                environment.reads.noteAppended(inode.name, inode.draftBytes(), written);
+            } else if (isUnseen && !inode.dependsOnStoredVersion()) {
+                environment.reads.forget(inode.name);
+            } else {
+                environment.reads.noteSaved(inode.name, written);
             }
+            inode.saved(written);
             environment.repin(inode.name, written);
         } else {
             inode.forgetChanges();
@@ -185,7 +191,7 @@ final class WriteBehind {
         }
     }
 
-    private static Failure conflict(String key, String verb) {
+    static Failure conflict(String key, String verb) {
         return new Failure(Failed.CONFLICT, key + " was " + verb + " by someone else meanwhile");
     }
 }

@@ -4,10 +4,11 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -15,9 +16,12 @@ import java.util.TreeMap;
 
 /** Versioned objects in memory, which answer effects as a store would. Every version is kept. */
 public final class LocalObjects {
-    private final NavigableMap<String, Integer> current = new TreeMap<>();
-    private final List<byte[]> versions = new ArrayList<>();
-    private final List<Long> times = new ArrayList<>();
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Version(long number, byte[] bytes, long modifiedMillis) {}
+
+    private final NavigableMap<String, Version> current = new TreeMap<>();
+    private final Map<String, NavigableMap<Long, Version>> versions = new HashMap<>();
+    private long writes;
 
     /** Each with its slash. Writing to a bucket creates it. */
     private final Set<String> buckets = new HashSet<>();
@@ -33,15 +37,18 @@ public final class LocalObjects {
 
     /** No clock is involved, so an object has only the time that it is given here. */
     public synchronized Answer.Written put(String key, byte[] bytes, long modifiedMillis) {
-        times.add(modifiedMillis);
         buckets.add(key.substring(0, key.indexOf('/') + 1));
-        versions.add(bytes);
-        current.put(key, versions.size());
-        return new Answer.Written(versions.size(), bytes.length);
+        writes++;
+        // As in a shard, a key's first version may have any number, and each later one has the next.
+        NavigableMap<Long, Version> earlier = versions.computeIfAbsent(key, _ -> new TreeMap<>());
+        var version = new Version(earlier.isEmpty() ? writes : earlier.lastKey() + 1, bytes, modifiedMillis);
+        earlier.put(version.number(), version);
+        current.put(key, version);
+        return new Answer.Written(version.number(), bytes.length);
     }
 
     public synchronized Optional<byte[]> get(String key) {
-        return Optional.ofNullable(current.get(key)).map(this::bytesOf);
+        return Optional.ofNullable(current.get(key)).map(Version::bytes);
     }
 
     public synchronized Answer answer(Effect effect) {
@@ -49,7 +56,7 @@ public final class LocalObjects {
             case Effect.Open(var key) -> lookUp(key);
             case Effect.Stat(var key) -> lookUp(key);
             case Effect.Read read ->
-                new Answer.Bytes(MemorySegment.ofArray(bytesOf(read.version())).asSlice(read.offset(), read.length()));
+                new Answer.Bytes(MemorySegment.ofArray(bytesOf(read)).asSlice(read.offset(), read.length()));
             case Effect.Refetch(var read) -> answer(read);
             case Effect.Look _ -> new Answer.Proceed();
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
@@ -68,10 +75,10 @@ public final class LocalObjects {
     }
 
     private Answer lookUp(String key) {
-        Integer version = current.get(key);
+        Version version = current.get(key);
         return version == null
                 ? new Answer.Missing()
-                : new Answer.Found(version, bytesOf(version).length, times.get(version - 1));
+                : new Answer.Found(version.number(), version.bytes().length, version.modifiedMillis());
     }
 
     private Answer list(Effect.List list) {
@@ -84,7 +91,7 @@ public final class LocalObjects {
                     .filter(object -> object.getKey().startsWith(list.prefix()))
                     .limit(list.limit())
                     .map(object -> new Answer.Listing.Entry(
-                            object.getKey(), object.getValue(), bytesOf(object.getValue()).length))
+                            object.getKey(), object.getValue().number(), object.getValue().bytes().length))
                     .forEach(entry -> entries.put(entry.key(), entry));
         }
         return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
@@ -109,7 +116,7 @@ public final class LocalObjects {
         };
     }
 
-    private byte[] bytesOf(long version) {
-        return versions.get((int) version - 1);
+    private byte[] bytesOf(Effect.Read read) {
+        return Objects.requireNonNull(versions.getOrDefault(read.key(), new TreeMap<>()).get(read.version())).bytes();
     }
 }

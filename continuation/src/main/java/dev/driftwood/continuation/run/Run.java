@@ -81,7 +81,10 @@ final class Run {
     }
 
     Step start() {
-        return supervised(this::runGuest);
+        return supervised(() -> {
+            requireCpuLeft();
+            return runGuest();
+        });
     }
 
     Step resume(Effect asked, Answer answer) {
@@ -105,6 +108,7 @@ final class Run {
                 return finish(environment.finish());
             }
             environment.refetchViews();
+            requireCpuLeft();
             sandbox.beginRewinding(stack);
             stack = ByteString.EMPTY;
             return runGuest();
@@ -250,16 +254,22 @@ final class Run {
     }
 
     private Step charged(Supplier<Step> work) {
-        long allowedNanos = limits.cpu().toNanos() - cpuNanos;
-        if (allowedNanos <= 0 || supervisor.isCancelled()) {
+        if (supervisor.isCancelled()) {
             throw new Trap(Trap.Cause.STOPPED);
         }
         Watchdog watchdog = Watchdog.ofThisThread();
-        watchdog.begin(sandbox.guest(), supervisor, allowedNanos);
+        watchdog.begin(sandbox.guest(), supervisor, limits.cpu().toNanos() - cpuNanos);
         try {
             return work.get();
         } finally {
             cpuNanos += watchdog.end();
+        }
+    }
+
+    /** Only the guest is stopped. A call that has its answer takes it, and a file that was closed is still saved. */
+    private void requireCpuLeft() {
+        if (cpuNanos >= limits.cpu().toNanos()) {
+            throw new Trap(Trap.Cause.STOPPED);
         }
     }
 
@@ -268,13 +278,11 @@ final class Run {
             var failure = new Failure(Failed.TRAP, String.valueOf(trap.getMessage()));
             return fail(failure, program.describeStack(trap.guestStack()));
         }
-        if (cpuNanos < limits.cpu().toNanos()) {
+        if (cpuNanos < limits.cpu().toNanos() || supervisor.isCancelled()) {
             return Step.Abandoned.CANCELLED;
         }
         String message = "it used more than " + limits.cpu().toMillis() + " ms of CPU time";
-        // It could as well have been stopped just before it closed its last file, so that need not be saved.
-        environment.recordFailure(new Failure(Failed.CPU_LIMIT, message), "");
-        return finish(environment.outcome());
+        return fail(new Failure(Failed.CPU_LIMIT, message), "");
     }
 
     private Step fail(Failure failure, String guestStack) {

@@ -16,10 +16,12 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -110,6 +112,22 @@ class FilesTest {
         assertThat(failure(result).code()).isEqualTo(Failed.TRAP);
         assertThat(failure(result).stderr()).contains("at fail_after_closing");
         assertThat(writtenKeys(result)).containsExactly("b/out");
+    }
+
+    @Test
+    void aFileThatWasClosedIsSavedEvenIfTheProgramIsThenStoppedForItsCpuTime() {
+        var brief = new Limits(16 << 20, Duration.ofSeconds(2), 1000, 1000, 1000);
+
+        Result result = LocalRunner.moving(FILES, objects).run(argv("spin_after_closing"), brief);
+
+        assertThat(failure(result).code()).isEqualTo(Failed.CPU_LIMIT);
+        assertThat(writtenKeys(result)).containsExactly("b/out");
+        assertThat(textOf("b/out")).isEqualTo("closed");
+    }
+
+    @Test
+    void aFileThatWasClosedIsSavedEvenIfAnotherDescriptorIsStillOpenOnIt() {
+        assertThat(writtenKeys(run("fail_after_closing_one_of_two"))).containsExactly("b/out");
     }
 
     @Test

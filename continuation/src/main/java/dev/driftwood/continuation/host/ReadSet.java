@@ -1,0 +1,163 @@
+package dev.driftwood.continuation.host;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.wire.ReadState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run has read of each stored file, through any descriptor, so that its writes can be conditional on that.
+ *
+ * <p>A run meets a newer version when it opens a file again or takes a lock. It may change that version once it has
+ * looked at it, and has read again the bytes that it had read before. Those that it read under a lock which it has since
+ * released are exempt: a program that locks knows that they may have changed. SQLite, for one, reads its header without a
+ * lock and again under each, and of its other pages only those that it needs.
+ */
+final class ReadSet {
+    private static final int HEAP_BYTES_OF_A_FILE = 160;
+
+    private final Environment environment;
+
+    /** By {@link FileStatus#numberOf} their keys. Each took an effect, which bounds them. */
+    private final Map<Long, ReadState.Builder> files = new TreeMap<>();
+
+    ReadSet(Environment environment, List<ReadState> states) {
+        this.environment = environment;
+        states.forEach(state -> put(state.toBuilder()));
+    }
+
+    List<ReadState> toWire() {
+        return files.values().stream().map(ReadState.Builder::build).toList();
+    }
+
+    /** The run has asked for these bytes, whether or not the version has them all. With none, it has seen the size. */
+    void note(Pin pin, long offset, long length, boolean wasPinnedBeforeLock) {
+        ReadState.Builder read = find(pin.key());
+        if (read == null) {
+            read = put(ReadState.newBuilder().setFile(FileStatus.numberOf(pin.key())));
+        }
+        if (read.getVersion() != pin.version()) {
+            read.setVersion(pin.version()).setStaleFrom(read.getFrom()).setStaleTo(Math.min(read.getTo(), pin.size()));
+        }
+        if (length == 0) {
+            return;
+        }
+        long end = offset + Math.min(length, Long.MAX_VALUE - offset);
+        if (offset <= read.getStaleFrom()) {
+            read.setStaleFrom(Math.max(read.getStaleFrom(), Math.min(end, read.getStaleTo())));
+        } else if (end >= read.getStaleTo()) {
+            read.setStaleTo(Math.min(read.getStaleTo(), offset));
+        }
+        boolean isLocked = environment.locks.isAnyHeld();
+        boolean isStillUnverified = read.getUnverified() && !isCurrent(read, pin.version());
+        read.setFrom(read.getTo() == 0 ? offset : Math.min(read.getFrom(), offset))
+                .setTo(Math.max(read.getTo(), end))
+                .setUnderLock(isLocked)
+                .setSinceLastLock(isLocked)
+                .setUnverified(isStillUnverified || (isLocked && wasPinnedBeforeLock));
+    }
+
+    /** Before that version is changed in place. */
+    void requireCurrent(String key, long version) {
+        ReadState.Builder read = find(key);
+        if (read != null && !isCurrent(read, version)) {
+            throw WriteBehind.conflict(key, "changed");
+        }
+    }
+
+    /** The only version that may be replaced, if there is one. Its size is of no use. */
+    Optional<Pin> readUnderLock(String key) {
+        ReadState.Builder read = find(key);
+        if (read == null || !read.getUnderLock()) {
+            return Optional.empty();
+        }
+        requireCurrent(key, read.getVersion());
+        return Optional.of(new Pin(key, read.getVersion(), 0));
+    }
+
+    /** An append has no condition. But the lock exists by now, so what is current stays so until the append is saved. */
+    void verifyBeforeAppending(String key) {
+        ReadState.Builder read = find(key);
+        if (read != null && read.getUnverified()) {
+            Answer latest = environment.effects.perform(new Effect.Stat(key));
+            requireCurrent(key, latest instanceof Answer.Found found ? found.version() : 0);
+            read.setUnverified(false);
+        }
+    }
+
+    /** The run has saved the whole file, so the new version has nothing in it that is another's. */
+    void noteSaved(String key, Answer.Written written) {
+        ReadState.Builder read = find(key);
+        if (read != null) {
+            read.setVersion(written.version()).setUnverified(false);
+        }
+    }
+
+    /** Each write of an object raises its version by one, which shows whether another came first. */
+    void noteAppended(String key, long bytes, Answer.Written written) {
+        ReadState.Builder read = find(key);
+        if (read != null
+                && (read.getVersion() == 0 ? written.size() == bytes : written.version() == read.getVersion() + 1)) {
+            noteSaved(key, written);
+        }
+    }
+
+    /** That version is about to be renamed, and the run has not seen it unless it has read it. */
+    void noteCopied(Pin copied) {
+        if (readUnderLock(copied.key()).isPresent()) {
+            requireCurrent(copied.key(), copied.version());
+        }
+        if (find(copied.key()) != null) {
+            note(copied, 0, 0, false);
+        }
+    }
+
+    /** What was read under the old name now stands for the new one, whose version is known once it has been saved. */
+    void rename(String key, String newKey) {
+        ReadState.Builder read = find(key);
+        forget(key);
+        if (read != null) {
+            put(read.setFile(FileStatus.numberOf(newKey)).setUnderLock(false).setUnverified(false));
+        }
+    }
+
+    /** The key now names a file that owes nothing to what was read. */
+    void forget(String key) {
+        if (files.remove(FileStatus.numberOf(key)) != null) {
+            environment.reservation.giveBackOnHeap(HEAP_BYTES_OF_A_FILE);
+        }
+    }
+
+    void noteLockTaken() {
+        files.values().forEach(read -> read.setSinceLastLock(false));
+    }
+
+    void noteLockReleased(boolean isAnotherHeld) {
+        for (ReadState.Builder read : files.values()) {
+            if (read.getSinceLastLock() && isCurrent(read, read.getVersion())) {
+                read.clearFrom().clearTo().clearStaleFrom().clearStaleTo();
+            }
+            if (!isAnotherHeld) {
+                read.setUnderLock(false).setUnverified(false);
+            }
+        }
+    }
+
+    private static boolean isCurrent(ReadState.Builder read, long version) {
+        return read.getVersion() == version && read.getStaleFrom() >= read.getStaleTo();
+    }
+
+    private ReadState.@Nullable Builder find(String key) {
+        return files.isEmpty() ? null : files.get(FileStatus.numberOf(key));
+    }
+
+    private ReadState.Builder put(ReadState.Builder read) {
+        environment.reservation.takeOnHeap(HEAP_BYTES_OF_A_FILE);
+        files.put(read.getFile(), read);
+        return read;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.driftwood.continuation.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Guests;
+import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.InvalidContinuationException;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.continuation.local.LocalObjects;
+import dev.driftwood.continuation.local.LocalRunner;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Programs that share files with others lose nobody's update, and none of their own. */
+class ConcurrentFilesTest {
+    private static final LoadedFunction UPDATES = Guests.c("random_updates");
+    private static final LoadedFunction FILES = Guests.c("files");
+    private static final int SEEDS = Integer.getInteger("driftwood.files.seeds", 300);
+
+    private LocalObjects objects = new LocalObjects();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"folder", "file", "sdk", "append"})
+    void randomProgramsOnlyEverRaiseACounterByOneAndEverySuccessCounts(String ways) {
+        long successes = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            for (Outcome outcome : race(seed, ways, 3)) {
+                if (outcome instanceof Failed failed) {
+                    assertThat(failed.code()).as("seed %d: %s", seed, failed).isIn(Failed.CONFLICT, "gave_up");
+                } else {
+                    successes++;
+                }
+            }
+        }
+        assertThat(successes).isGreaterThan(SEEDS);
+    }
+
+    @Test
+    void thoseThatWaitForOneLockAllSucceed() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            assertThat(race(seed, "waiting", 3)).as("seed %d", seed).allMatch(Outcome.Succeeded.class::isInstance);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"folder", "file", "sdk", "append"})
+    void aProgramThatRunsAloneNeverMeetsAConflict(String ways) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            assertThat(race(seed, ways, 1)).as("seed %d", seed).allMatch(Outcome.Succeeded.class::isInstance);
+        }
+    }
+
+    @Test
+    void aProgramThatOnlyCreatesAFileLeavesWhatAnotherSavedThere() {
+        objects.createBucket("b");
+
+        assertThat(besideAnotherWriter("only_touch")).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/data")).isEqualTo("another");
+    }
+
+    @Test
+    void aDescriptorFollowsItsFileThroughARenameThoughAnotherHasWrittenIt() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("write_after_renaming")).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/out")).isEqualTo("another last");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"edit_after_renaming", "edit_around_an_own_append"})
+    void anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter(name))
+                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
+        assertThat(textOf(objects.get("b/out").isPresent() ? "b/out" : "b/data")).isEqualTo("another");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read_across_a_lock", "replace_without_a_lock"})
+    void aReaderKeepsItsVersionAndWithoutALockTheLastToReplaceAFileWins(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
+    }
+
+    /**
+     * Runs programs an effect at a time, in a random order, and moves them now and then. The model is a counter: each write of
+     * it must be the next number, and a program that succeeds must have made one such write for each increment.
+     */
+    private List<Outcome> race(int seed, String ways, int programs) {
+        record Running(Step step, int increments) {}
+        objects = new LocalObjects();
+        objects.put("b/n", "00000000".getBytes(UTF_8));
+        var random = new Random(seed);
+        return LocalRunner.onGuestThread(() -> {
+            var running = new ArrayList<Running>();
+            for (int i = 0; i < programs; i++) {
+                running.add(new Running(start(UPDATES, "" + random.nextLong(Long.MAX_VALUE), ways), 0));
+            }
+            var outcomes = new ArrayList<Outcome>();
+            while (!running.isEmpty()) {
+                Running next = running.remove(random.nextInt(running.size()));
+                if (next.step instanceof Step.Yielded(var _, var paused)) {
+                    var step = random.nextInt(8) == 0 ? move(UPDATES, paused) : (Step.Yielded) next.step;
+                    int before = counter();
+                    Answer answer = objects.answer(step.effect());
+                    int rise = counter() - before;
+                    assertThat(rise).as("seed %d: %s", seed, step.effect()).isBetween(0, 1);
+                    running.add(new Running(step.rest().resume(answer), next.increments + rise));
+                } else {
+                    outcomes.add(((Step.Finished) next.step).outcome());
+                    if (outcomes.getLast() instanceof Outcome.Succeeded(var printed, var _)) {
+                        assertThat(next.increments).as("seed %d", seed).isEqualTo(printed.length());
+                    }
+                }
+            }
+            return outcomes;
+        });
+    }
+
+    private Outcome besideAnotherWriter(String name) {
+        return LocalRunner.onGuestThread(() -> {
+            Step step = start(FILES, name);
+            while (step instanceof Step.Yielded(var effect, var rest)) {
+                if (effect.key().equals("b/turn")) {
+                    objects.put("b/data", "another".getBytes(UTF_8));
+                }
+                Step.Yielded moved = effect instanceof Effect.Refetch ? (Step.Yielded) step : move(FILES, rest);
+                step = moved.rest().resume(objects.answer(moved.effect()));
+            }
+            return ((Step.Finished) step).outcome();
+        });
+    }
+
+    private static Step start(LoadedFunction function, String... words) {
+        Inputs inputs = Runs.inputs("{\"argv\": [\"program\", \"" + String.join("\", \"", words) + "\"]}");
+        return function.start(inputs, Limits.DEFAULT, Supervisor.UNBOUNDED);
+    }
+
+    private static Step.Yielded move(LoadedFunction function, Continuation here) {
+        try (here) {
+            return (Step.Yielded) function.restore(MemorySegment.ofArray(here.encode()), Supervisor.UNBOUNDED);
+        } catch (InvalidContinuationException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private int counter() {
+        String text = textOf("b/n");
+        return Integer.parseInt(text.substring(text.length() - 8));
+    }
+
+    private String textOf(String key) {
+        return new String(objects.get(key).orElseThrow(), UTF_8);
+    }
+}
