@@ -47,16 +47,25 @@ NATIVE(stat_object) {
   return found ? info_of(js, info) : JS_NULL;
 }
 
+// The host spells a NUL in a name as C0 80.
+static JSValue name_of(JSContext *js, char *key) {
+  char *out = key;
+  for (const char *in = key; *in; in++) *out++ = *in == '\xC0' ? (in++, 0) : *in;
+  return JS_NewStringLen(js, key, out - key);
+}
+
 // list(prefix, after, limit) gives one page.
 NATIVE(list) {
-  const char *prefix = text_of(js, given[0]), *after = text_of(js, given[1]);
+  size_t after_length;
+  const char *prefix = text_of(js, given[0]), *after = JS_ToCStringLen(js, &after_length, given[1]);
+  if (!after) return JS_FreeCString(js, prefix), JS_EXCEPTION;
   size_t limit = fmin(number_of(js, given[2]), DW_MAX_LIST);
   dw_entry *entries = dw_alloc(limit * sizeof *entries);
-  size_t found = dw_list(prefix, after, entries, limit);
+  size_t found = dw_host_list(prefix, strlen(prefix), after, after_length, entries, limit);
   JSValue page = JS_NewArray(js);
   for (size_t i = 0; i < found; i++) {
     JSValue entry = info_of(js, entries[i].info);
-    JS_SetPropertyStr(js, entry, "name", JS_NewString(js, entries[i].key));
+    JS_SetPropertyStr(js, entry, "name", name_of(js, entries[i].key));
     JS_SetPropertyUint32(js, page, i, entry);
   }
   free(entries);

@@ -11,6 +11,7 @@
 #define DRIFTWOOD_H
 
 #include <stdarg.h>
+#include <errno.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -39,7 +40,7 @@ enum { DW_PAGE_BYTES = 4096, DW_MAX_KEY_BYTES = 1100, DW_MAX_LIST = 1000 };
 
 typedef struct {
   dw_info info;
-  char key[DW_MAX_KEY_BYTES + 4]; /* ends with a NUL */
+  char key[DW_MAX_KEY_BYTES + 4]; /* ends with a NUL. One within the key is spelt C0 80, as every call takes it */
 } dw_entry;
 
 /* Copies as much of the JSON arguments as fits, and returns their whole length. */
@@ -287,7 +288,9 @@ typedef enum { DW_NULL, DW_BOOL, DW_NUMBER, DW_STRING, DW_ARRAY, DW_OBJECT } dw_
 typedef struct dw_json {
   dw_json_type type;
   bool boolean;
-  double number;
+  bool is_integer; /* a whole number that fits in 64 bits, and is known exactly */
+  int64_t integer;
+  double number; /* rounded to 53 bits */
   char *string;
   char *name;   /* if this is a member of an object */
   size_t count; /* of items or members */
@@ -372,13 +375,20 @@ static inline bool dw_json_string_(dw_json_cursor *in, char **text) {
   return true;
 }
 
-static inline bool dw_json_number_(dw_json_cursor *in, double *number) {
+static inline bool dw_json_number_(dw_json_cursor *in, dw_json *value) {
   char digits[64], *stop;
   size_t length = 0;
   while (length < sizeof digits - 1 && in->at < in->end && *in->at && strchr("+-.0123456789eE", *in->at))
     digits[length++] = *in->at++;
   digits[length] = 0;
-  *number = strtod(digits, &stop);
+  int saved_errno = errno;
+  errno = 0;
+  value->integer = strtoll(digits, &stop, 10);
+  value->is_integer = errno == 0 && (!*stop || (*stop == '.' && !stop[1 + strspn(stop + 1, "0")]));
+  double number = value->number = strtod(digits, &stop);
+  if (strpbrk(digits, "eE") && errno == 0 && number > -0x1p53 && number < 0x1p53)
+    value->is_integer = number == (double)(value->integer = (int64_t)number);
+  errno = saved_errno;
   return length > 0 && digits[0] != '+' && digits[0] != '.' && !*stop;
 }
 
@@ -387,7 +397,7 @@ static inline bool dw_json_value_(dw_json_cursor *in, dw_json *value, int depth)
   if ((value->boolean = dw_json_take_(in, "true")) || dw_json_take_(in, "false")) return value->type = DW_BOOL, true;
   if (dw_json_take_(in, "\"")) return value->type = DW_STRING, dw_json_string_(in, &value->string);
   bool object = dw_json_take_(in, "{");
-  if (!object && !dw_json_take_(in, "[")) return value->type = DW_NUMBER, dw_json_number_(in, &value->number);
+  if (!object && !dw_json_take_(in, "[")) return value->type = DW_NUMBER, dw_json_number_(in, value);
 
   value->type = object ? DW_OBJECT : DW_ARRAY;
   const char *close = object ? "}" : "]";
@@ -592,11 +602,11 @@ static inline const char *dw_arg_extension_in(const dw_json *object, const char 
 }
 
 static inline int64_t dw_arg_integer_in(const dw_json *object, const char *name, int64_t least, int64_t most) {
-  double number = dw_arg_in(object, name, DW_NUMBER)->number;
-  if (!(number >= (double)least && number <= (double)most && number < 0x1p63) || number != (double)(int64_t)number)
+  const dw_json *value = dw_arg_in(object, name, DW_NUMBER);
+  if (!value->is_integer || value->integer < least || value->integer > most)
     dw_fail("bad_arguments", "the argument \"%s\" must be a whole number from %lld to %lld", name, (long long)least,
             (long long)most);
-  return (int64_t)number;
+  return value->integer;
 }
 
 static inline bool dw_has_arg(const char *name) { return dw_json_member(dw_outline(), name) != NULL; }

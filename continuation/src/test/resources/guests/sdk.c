@@ -90,6 +90,13 @@ static void json(void) {
   dw_json_free(value);
 }
 
+static void integer(void) { printf("%lld", (long long)dw_arg_integer("n", INT64_MIN, INT64_MAX - 1)); }
+
+static void open_what_is_listed(void) {
+  static dw_entry entry;
+  while (dw_list("b/n/", entry.key, &entry, 1)) printf("%d ", (int)dw_size(dw_open(entry.key)));
+}
+
 static void hold(void) {
   dw_live_state state = dw_live_state_fill();
   pause_here();
@@ -138,4 +145,5 @@ int main(void) {
   CASE(views) CASE(changes) CASE(listing) CASE(json) CASE(hold) CASE(spin) CASE(spin_between_effects) CASE(bomb)
   CASE(flood_stdout) CASE(flood_stderr) CASE(flood_objects) CASE(flood_file) CASE(flood_effects) CASE(typed)
   CASE(sanitise) CASE(write_nothing)
+  CASE(integer) CASE(open_what_is_listed)
 }

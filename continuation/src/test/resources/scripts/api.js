@@ -41,6 +41,7 @@ const cases = {
     console.log(driftwood.list("/tmp/").map(({ name, size }) => `${name}:${size}`).join(), driftwood.delete("/tmp/a"));
     console.log(thrownBy(() => driftwood.read("/tmp/a")), thrownBy(() => driftwood.read("/b/one")));
   },
+  oddNames: () => console.log(JSON.stringify(driftwood.list("b/n/").slice(-3).map(({ name }) => name))),
   manyObjects: () => console.log(driftwood.list("b/many/").length, driftwood.list("b/many/", { limit: 1001 }).at(-1).name),
   misuse() {
     const mistakes = [

@@ -113,6 +113,11 @@ public sealed interface Effect {
         public Write(String key, ByteString bytes, Condition condition) {
             this(key, bytes, condition, Optional.empty(), false);
         }
+
+        /** Whether it is what {@code mkdir} writes. */
+        public boolean makesFolder() {
+            return key.endsWith("/") && bytes.isEmpty() && condition instanceof Condition.IfAbsent;
+        }
     }
 
     /** Creates the object if it is missing. */

@@ -1,5 +1,6 @@
 package dev.driftwood.store;
 
+import dev.driftwood.store.object.Condition;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
@@ -54,6 +55,10 @@ public interface ObjectStore extends ObjectCalls {
 
     /** Aborts the upload unless it has ended, and returns how it ended. */
     WriteResult abortMultipart(MultipartId upload, Deadline deadline);
+    @Override
+    default void deleteIfVersion(ObjectName name, long version, Deadline deadline) {
+        var _ = write(new Mutation.Delete(name, new Condition.VersionIs(version)), deadline);
+    }
 
     /**
      * Whether this node has a replica in which the key is absent or has a later version. It asks no other node, so it is

@@ -121,6 +121,7 @@ final class Directory implements Descriptor {
             String next = firstNameAfter(prefix, entry.key());
             listedThrough = next.endsWith("/") ? prefix + next + LAST_CHARACTER : entry.key();
             if (!UNREACHABLE.contains(next)
+                    && next.indexOf('\0') < 0
                     && !local.contains(next)
                     && !names.getLast().equals(next)) {
                 remember(next);

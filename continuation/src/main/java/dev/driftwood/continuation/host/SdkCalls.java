@@ -1,6 +1,11 @@
 package dev.driftwood.continuation.host;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
@@ -12,7 +17,7 @@ import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.Range;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -26,6 +31,8 @@ import java.util.regex.Pattern;
  * dw_info:   0 version (8)   8 size (8)
  * dw_entry:  0 dw_info      16 key, ending with a NUL (1104)
  * </pre>
+ *
+ * A name ends at a NUL in C, and a key may hold one. That is spelt C0 80 here, in both directions, which no UTF-8 contains.
  */
 final class SdkCalls {
     static final int MAX_KEY_BYTES = 1100;
@@ -33,6 +40,9 @@ final class SdkCalls {
 
     /** In place of an address for the result of a write, from a caller that does not want it. */
     private static final long NOWHERE = 0;
+
+    /** One character for each byte. */
+    private static final String SPELT_NUL = "\u00c0\u0080";
 
     private static final int INFO_BYTES = 16;
     private static final int ENTRY_BYTES = INFO_BYTES + MAX_KEY_BYTES + 4;
@@ -162,7 +172,7 @@ final class SdkCalls {
         long at = 0;
         for (Answer.Listing.Entry entry : listing.entries()) {
             putInfo(entries, at, entry.version(), entry.size());
-            entries.put(at + INFO_BYTES, (entry.key() + '\0').getBytes(StandardCharsets.UTF_8));
+            entries.put(at + INFO_BYTES, spell(entry.key()));
             at += ENTRY_BYTES;
         }
         return listing.entries().size();
@@ -251,12 +261,25 @@ final class SdkCalls {
 
     /** Every call that takes a key goes on to an effect, so files that are waiting to be saved go first. */
     private static String key(Environment environment, Arguments call, int index) {
-        Optional<String> key = environment.memory.exactText(call.u32(index), call.u32(index + 1), MAX_KEY_BYTES);
+        MemorySegment spelling = environment.memory.bytes(call.u32(index), call.u32(index + 1));
         if (call.u32(index + 1) > MAX_KEY_BYTES) {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");
         }
         environment.writeBehind.beforeEffect(null);
-        return key.orElseThrow(() -> GuestMemory.misuse("a name that is not UTF-8"));
+        byte[] bytes = new String(spelling.toArray(JAVA_BYTE), ISO_8859_1).replace(SPELT_NUL, "\0").getBytes(ISO_8859_1);
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (CharacterCodingException _) {
+            throw GuestMemory.misuse("a name that is not UTF-8");
+        }
+    }
+
+    private static byte[] spell(String key) {
+        String spelling = new String(key.getBytes(UTF_8), ISO_8859_1).replace("\0", SPELT_NUL);
+        if (spelling.length() > MAX_KEY_BYTES) {
+            throw new Failure(Failed.REJECTED, "a listing has a key with too many NULs to be spelt");
+        }
+        return (spelling + '\0').getBytes(ISO_8859_1);
     }
 
     private static Pin pin(Environment environment, Arguments call) {

@@ -65,6 +65,17 @@ class JavaScriptTest {
     }
 
     @Test
+    void aListingGivesTheWholeOfANameWithANulAlsoAtTheEndOfAPage() {
+        var objects = new LocalObjects();
+        IntStream.range(0, 999).forEach(i -> objects.put("b/n/" + (1000 + i), new byte[0]));
+        objects.put("b/n/a\0x", new byte[0]);
+        objects.put("b/n/b", new byte[0]);
+
+        assertThat(stdout(LocalRunner.inPlace(DEPLOYED, objects).run(sdk("oddNames"), Limits.DEFAULT)))
+                .isEqualTo("[\"b/n/1998\",\"b/n/a\\u0000x\",\"b/n/b\"]\n");
+    }
+
+    @Test
     void namesUnderTmpTravelWithTheScriptAndAreNotObjects() {
         assertThat(printed("scratch")).isEqualTo("""
                 null undefined 7

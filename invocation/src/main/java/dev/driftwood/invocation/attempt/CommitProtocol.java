@@ -39,7 +39,9 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
             return badName.get();
         }
         History history = attempt.history();
-        Intent intent = history.intent(mutation.key());
+        Intent intent = history.intent(mutation.key()).toBuilder()
+                .setMakesFolder(mutation instanceof Effect.Write write && write.makesFolder())
+                .build();
         if (!history.isReplaying()) {
             // An intent has to be settled, so one at a shard that is down would bind the invocation until it returns.
             store.requireWritable(mutation.key());

@@ -1,5 +1,12 @@
 package dev.driftwood.invocation.home;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.driftwood.store.object.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
@@ -13,6 +20,7 @@ import java.util.Optional;
 /** Gives up on an invocation, in the one order that leaves no write in the air. Anyone may do it, or do it again. */
 public final class Closing {
     private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(6);
+    private static final Logger log = LoggerFactory.getLogger(Closing.class);
 
     private final Homes homes;
     private final ObjectCalls store;
@@ -43,5 +51,21 @@ public final class Closing {
             // The mark has passed it, so it has ended and this changes nothing, unless a revived home has lost its end.
             case WriteResult.Forgotten _ -> homes.fail(number, 0);
         };
+    }
+
+    /** Deletes these {@link AbandonedLocks}. Home keeps those whose shards do not answer, to be tried again. */
+    void release(ShardId home, List<AppliedWrite> locks) throws HomeUnreachable {
+        var released = new ArrayList<AppliedWrite>();
+        for (AppliedWrite lock : locks) {
+            try {
+                store.deleteIfVersion(ObjectName.parse(lock.getKey()), lock.getVersion(), Deadline.after(SETTLE_PATIENCE));
+                released.add(lock);
+            } catch (StoreException e) {
+                log.debug("The lock {} cannot be released yet: {}", lock.getKey(), e.getMessage());
+            }
+        }
+        if (!released.isEmpty()) {
+            homes.released(home, released);
+        }
     }
 }

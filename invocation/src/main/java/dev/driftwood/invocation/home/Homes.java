@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.AppliedWrite;
 import java.util.stream.Collectors;
 import java.util.function.Function;
 import java.util.Collection;
@@ -198,6 +199,10 @@ public final class Homes {
         while (!left.isEmpty()) {
             left = left.subList(left.size() - commit(home, command.apply(left)).getLeft(), left.size());
         }
+    }
+
+    void released(ShardId home, List<AppliedWrite> locks) throws HomeUnreachable {
+        commit(home, Command.newBuilder().setReleased(Command.Released.newBuilder().addAllLocks(locks)));
     }
 
     /** Returns whether more entries have expired than it could drop at once. */

@@ -109,6 +109,7 @@ final class Ledger {
             case BLOCK -> block(command.getBlock());
             case SUSPEND -> suspend(command.getSuspend());
             case RESUME -> resume(command.getResume());
+            case RELEASED -> released(command.getReleased());
             case EXPIRE -> expire(command.getExpire());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
@@ -304,6 +305,11 @@ final class Ledger {
         return entry.hasSuspension() ? entries.resume(entry.toBuilder().setExcused(entry.getAttempts())) : entry;
     }
 
+    private Verdict released(Command.Released released) {
+        released.getLocksList().forEach(entries::forgetLock);
+        return DENIED;
+    }
+
     private Verdict expire(Command.Expire expire) {
         entries.enterPeriod(expire.getPeriod());
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
@@ -321,14 +327,22 @@ final class Ledger {
                 .setEnding(ending)
                 .setEndedInPeriod(entries.counters().getPeriod());
         List<Intent> intents = entries.intents(entry);
+        var locks = new AbandonedLocks();
         for (int step = 0; step < intents.size(); step++) {
             long version =
                     step + 1 < intents.size() ? intents.get(step + 1).getPreviousWriteVersion() : lastWriteVersion;
             if (version != 0) {
-                ended.addWrites(AppliedWrite.newBuilder()
+                AppliedWrite write = AppliedWrite.newBuilder()
                         .setKey(intents.get(step).getKey())
-                        .setVersion(version));
+                        .setVersion(version)
+                        .build();
+                ended.addWrites(write);
+                locks.note(write, intents.get(step).getMakesFolder());
             }
+        }
+        if (ending.hasFault()) {
+            finalWrites.forEach(write -> locks.note(write, false));
+            locks.all().forEach(entries::abandonLock);
         }
         deliveries.end(entry, ended.addAllWrites(finalWrites));
         return verdict(true, entries.end(entry, ended.build()));

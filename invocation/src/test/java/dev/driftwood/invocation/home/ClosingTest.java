@@ -1,5 +1,11 @@
 package dev.driftwood.invocation.home;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.driftwood.store.object.StoreException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -109,10 +115,59 @@ class ClosingTest {
         assertThat(entry.getAgeMillis()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLocksOfAFailedInvocationAreReleasedOnceTheirShardAnswers(boolean isGivenUp) throws Exception {
+        var home = new OneHome(new Era(0));
+        var homes = new Homes(home);
+        var deleted = new ArrayList<String>();
+        var isDown = new AtomicBoolean(true);
+        var store = (ObjectCalls) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("settle")) {
+                        return new WriteResult.Written(5, 0, "");
+                    }
+                    if (isDown.get()) {
+                        throw new StoreException.Unavailable("the lock's shard is down", null);
+                    }
+                    return deleted.add(arguments[0] + " " + arguments[1]);
+                });
+        var closing = new Closing(homes, store);
+        Fault fault = Fault.newBuilder().setCode("timed_out").build();
+        InvocationNumber succeeding = afterMakingFolders(homes, "succeeding");
+        var _ = homes.finish(succeeding, 5, 5, Ending.getDefaultInstance(), Optional.empty());
+        InvocationNumber failing = afterMakingFolders(homes, "failing");
+        var _ = isGivenUp
+                ? closing.giveUp(failing, fault)
+                : homes.finish(failing, 5, 5, Ending.newBuilder().setFault(fault).build(), Optional.empty());
+
+        recoveryOf(homes, closing, new AtomicLong()).review(home);
+        isDown.set(false);
+        recoveryOf(homes, closing, new AtomicLong()).review(home);
+        recoveryOf(homes, closing, new AtomicLong()).review(home);
+
+        assertThat(deleted).containsExactly("failing/db.lock/ 5");
+    }
+
+    /** Of its three folders, it removes one and writes in another. Each write makes the next version. */
+    private static InvocationNumber afterMakingFolders(Homes homes, String id) throws HomeUnreachable {
+        var request = Request.newBuilder().setId(id).build();
+        var number = InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+        List<String> keys = List.of("removed/", "removed/", "out/", "out/file", "db.lock/");
+        for (int step = 0; step < keys.size(); step++) {
+            var intent = Intent.newBuilder().setKey(id + "/" + keys.get(step)).setPreviousWriteVersion(step);
+            var _ = homes.intend(number, step, intent.setMakesFolder(step % 2 == 0).build());
+        }
+        return number;
+    }
+
     private static Recovery recoveryOf(Homes homes, AtomicLong now) {
+        return recoveryOf(homes, new Closing(homes, LookUps.thatFirst(_ -> {})), now);
+    }
+
+    private static Recovery recoveryOf(Homes homes, Closing closing, AtomicLong now) {
         var idle = (Recovery.Runner) Proxy.newProxyInstance(
                 ClosingTest.class.getClassLoader(), new Class<?>[] {Recovery.Runner.class}, (_, _, _) -> Duration.ZERO);
-        var closing = new Closing(homes, LookUps.thatFirst(_ -> {}));
         var node = new Recovery.Surroundings(
                 homes, closing, LookUps.breakerOfOneHealthyShard(), idle, _ -> {}, Runnable::run, now::get);
         return new Recovery(new ShardId(1), node);
