@@ -274,6 +274,11 @@ static void lock_by_folder(void) {
   CHECK(rmdir("/counters/lock") == 0);
 }
 
+static void fail_under_a_lock(void) {
+  CHECK(mkdir("/counters/abandoned", 0777) == 0);
+  abort();
+}
+
 static void lock_by_file(void) {
   while (open("/counters/lock", O_WRONLY | O_CREAT | O_EXCL) < 0) CHECK(errno == EEXIST);
   increment();
@@ -375,7 +380,7 @@ int main(int argc, char **argv) {
                CASE(files_without_folders), CASE(write_under_an_open_lock),
                CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
-               CASE(replace_without_a_lock), CASE(fail_after_closing_one_of_two),
+               CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};

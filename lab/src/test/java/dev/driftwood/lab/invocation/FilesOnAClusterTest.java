@@ -1,6 +1,7 @@
 package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Parallel;
@@ -76,6 +77,14 @@ class FilesOnAClusterTest {
 
         assertThat(replies).extracting(InvocationReply::state).containsOnly("succeeded");
         assertThat(cluster.text("counters/n")).isEqualTo("12");
+    }
+
+    @Test
+    void theLockOfAFailedInvocationIsReleased() {
+        assertThat(invoke("files", "fail_under_a_lock").errorCode()).isEqualTo("trap");
+
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> cluster.client().send("GET", "/counters/abandoned/", BodyPublishers.noBody()).status() == 404);
     }
 
     private static void deploy(String name, String query) {

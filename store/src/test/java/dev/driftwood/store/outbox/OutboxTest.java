@@ -1,0 +1,32 @@
+package dev.driftwood.store.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.store.wire.Event;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.OutboxCommand;
+import dev.driftwood.store.wire.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest {
+    @Test
+    void aMatchStopsWhenItsEntryIsFullAndItsRepeatsQueueEachEventOnce() {
+        var table = new MemoryTable();
+        var outbox = new Outbox(table);
+        var match = OutboxCommand.Match.newBuilder();
+        for (int version = 1; version <= 3; version++) {
+            outbox.publish(Event.newBuilder().setObject("bucket/key").setVersion(version).build(), List.of(Outbox.UNMATCHED));
+            match.putBySerial(outbox.lastSerial(), Notify.newBuilder().addSubscriptions(7).build());
+        }
+        table.fillEveryEntry();
+
+        for (int matched = 1; matched <= 3; matched++) {
+            assertThat(outbox.match(match.build()).getMore()).isTrue();
+            assertThat(outbox.events(7, Stage.WAITING, 0)).hasSize(matched);
+        }
+        assertThat(outbox.match(match.build()).getMore()).isFalse();
+        assertThat(outbox.events(7, Stage.WAITING, 0)).map(Event::getVersion).containsExactly(1L, 2L, 3L);
+    }
+}
