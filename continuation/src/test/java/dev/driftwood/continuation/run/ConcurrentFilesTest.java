@@ -65,6 +65,13 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    void randomCallsBesideAnotherWriterHaveTheSameEffectsWhetherOrNotTheyMove() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            assertThat(randomCalls(seed, true)).as("seed %d", seed).isEqualTo(randomCalls(seed, false));
+        }
+    }
+
+    @Test
     void aProgramThatOnlyCreatesAFileLeavesWhatAnotherSavedThere() {
         objects.createBucket("b");
 
@@ -130,6 +137,31 @@ class ConcurrentFilesTest {
                 }
             }
             return outcomes;
+        });
+    }
+
+    private List<Effect> randomCalls(int seed, boolean moves) {
+        LoadedFunction program = Guests.c("random_files");
+        objects = new LocalObjects();
+        objects.createBucket("b");
+        var random = new Random(seed);
+        return LocalRunner.onGuestThread(() -> {
+            var effects = new ArrayList<Effect>();
+            Step step = start(program, "/b", "" + seed, "flat");
+            while (step instanceof Step.Yielded yielded) {
+                if (!(yielded.effect() instanceof Effect.Refetch)) {
+                    effects.add(yielded.effect());
+                    yielded = moves ? move(program, yielded.rest()) : yielded;
+                    if (random.nextInt(10) == 0) {
+                        objects.put("b/" + "abc".charAt(random.nextInt(3)), new byte[random.nextInt(50)]);
+                    }
+                }
+                step = yielded.rest().resume(objects.answer(yielded.effect()));
+            }
+            if (((Step.Finished) step).outcome() instanceof Failed failed) {
+                assertThat(failed.code()).as("seed %d", seed).isEqualTo(Failed.CONFLICT);
+            }
+            return effects;
         });
     }
 
