@@ -1,9 +1,9 @@
 package dev.driftwood.store;
 
-import dev.driftwood.store.object.Condition;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
+import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;

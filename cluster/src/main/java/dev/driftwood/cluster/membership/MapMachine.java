@@ -66,7 +66,10 @@ final class MapMachine implements Machine {
             if (next.epoch() > map.epoch()) {
                 MapUpdate whole = MapUpdates.whole(next);
                 // Every later command begins by reading it back, so that has to be possible.
-                state.put(EPOCH_KEY, ByteString.copyFromUtf8(Long.toString(MapUpdates.decode(whole).epoch())));
+                state.put(
+                        EPOCH_KEY,
+                        ByteString.copyFromUtf8(
+                                Long.toString(MapUpdates.decode(whole).epoch())));
                 state.put(MAP_KEY, whole.toByteString());
             }
             return resultOf(Refusal.NONE);

@@ -41,9 +41,15 @@ class MapMachineTest {
         var unknownNode = MapCommand.newBuilder();
         unknownNode.getReviseBuilder().setBaseEpoch(first.epoch()).addForgotten(7);
         var childWithoutVoters = MapCommand.newBuilder();
-        childWithoutVoters.getReportBuilder().addSplitsBuilder().setParent(1).getChildBuilder().setGroup(99);
+        childWithoutVoters
+                .getReportBuilder()
+                .addSplitsBuilder()
+                .setParent(1)
+                .getChildBuilder()
+                .setGroup(99);
 
-        assertThat(List.of(MapCommand.newBuilder(), badName, addressThatCannotBeReadBack, unknownNode, childWithoutVoters))
+        assertThat(List.of(
+                        MapCommand.newBuilder(), badName, addressThatCannotBeReadBack, unknownNode, childWithoutVoters))
                 .map(cluster::apply)
                 .containsOnly(Refusal.MALFORMED);
         assertThat(cluster.map().epoch()).isEqualTo(first.epoch());

@@ -222,7 +222,8 @@ final class BucketFileSystem implements FileSystem {
         place(moved, newKey, oldObject);
         // They were opened on versions that others have replaced. What they write from now on must still be saved.
         environment.descriptors.files().stream()
-                .filter(file -> file.isWritable && environment.inodes.storedAt(name).contains(file.inode))
+                .filter(file ->
+                        file.isWritable && environment.inodes.storedAt(name).contains(file.inode))
                 .forEach(file -> file.moveTo(moved));
         environment.reads.rename(name, newKey);
         environment.locks.release(name);

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InputLook;
+import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
 import dev.driftwood.continuation.host.Interruption.Failure;
@@ -266,7 +266,9 @@ final class SdkCalls {
             throw GuestMemory.misuse("a name longer than " + MAX_KEY_BYTES + " bytes");
         }
         environment.writeBehind.beforeEffect(null);
-        byte[] bytes = new String(spelling.toArray(JAVA_BYTE), ISO_8859_1).replace(SPELT_NUL, "\0").getBytes(ISO_8859_1);
+        byte[] bytes = new String(spelling.toArray(JAVA_BYTE), ISO_8859_1)
+                .replace(SPELT_NUL, "\0")
+                .getBytes(ISO_8859_1);
         try {
             return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
         } catch (CharacterCodingException _) {

@@ -5,11 +5,11 @@ import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -91,7 +91,9 @@ public final class LocalObjects {
                     .filter(object -> object.getKey().startsWith(list.prefix()))
                     .limit(list.limit())
                     .map(object -> new Answer.Listing.Entry(
-                            object.getKey(), object.getValue().number(), object.getValue().bytes().length))
+                            object.getKey(),
+                            object.getValue().number(),
+                            object.getValue().bytes().length))
                     .forEach(entry -> entries.put(entry.key(), entry));
         }
         return new Answer.Listing(entries.tailMap(list.after(), false).values().stream()
@@ -117,6 +119,8 @@ public final class LocalObjects {
     }
 
     private byte[] bytesOf(Effect.Read read) {
-        return Objects.requireNonNull(versions.getOrDefault(read.key(), new TreeMap<>()).get(read.version())).bytes();
+        return Objects.requireNonNull(
+                        versions.getOrDefault(read.key(), new TreeMap<>()).get(read.version()))
+                .bytes();
     }
 }

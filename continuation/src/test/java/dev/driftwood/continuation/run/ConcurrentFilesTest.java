@@ -93,8 +93,10 @@ class ConcurrentFilesTest {
         objects.put("b/data", "old".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter(name))
-                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
-        assertThat(textOf(objects.get("b/out").isPresent() ? "b/out" : "b/data")).isEqualTo("another");
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
+        assertThat(textOf(objects.get("b/out").isPresent() ? "b/out" : "b/data"))
+                .isEqualTo("another");
     }
 
     @ParameterizedTest

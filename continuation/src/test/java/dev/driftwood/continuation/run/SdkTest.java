@@ -74,11 +74,19 @@ class SdkTest {
         "1.5e3, 1500"
     })
     void anIntegerArgumentIsExact(String given, String expected) {
-        assertThat(stdout(bothWays(SDK, Runs.inputs("{\"case\": \"integer\", \"n\": " + given + "}")))).isEqualTo(expected);
+        assertThat(stdout(bothWays(SDK, Runs.inputs("{\"case\": \"integer\", \"n\": " + given + "}"))))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"9223372036854775807", "-9223372036854775809", "4503599627370497.5", "9007199254740993e0", "1e-400"})
+    @ValueSource(
+            strings = {
+                "9223372036854775807",
+                "-9223372036854775809",
+                "4503599627370497.5",
+                "9007199254740993e0",
+                "1e-400"
+            })
     void aNumberThatWouldHaveToBeRoundedOrIsOutOfRangeIsNoIntegerArgument(String given) {
         Result result = bothWays(SDK, Runs.inputs("{\"case\": \"integer\", \"n\": " + given + "}"));
 
@@ -92,7 +100,8 @@ class SdkTest {
         objects.put("b/n/a\0x", new byte[2]);
         objects.put("b/n/b", new byte[3]);
 
-        assertThat(stdout(bothWays(SDK, () -> objects, sdk("open_what_is_listed"), Limits.DEFAULT))).isEqualTo("1 2 3 ");
+        assertThat(stdout(bothWays(SDK, () -> objects, sdk("open_what_is_listed"), Limits.DEFAULT)))
+                .isEqualTo("1 2 3 ");
     }
 
     @Test

@@ -1,21 +1,21 @@
 package dev.driftwood.invocation.home;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.driftwood.store.object.StoreException;
-import java.util.ArrayList;
-import java.util.List;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.AppliedWrite;
-import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives up on an invocation, in the one order that leaves no write in the air. Anyone may do it, or do it again. */
 public final class Closing {
@@ -58,7 +58,8 @@ public final class Closing {
         var released = new ArrayList<AppliedWrite>();
         for (AppliedWrite lock : locks) {
             try {
-                store.deleteIfVersion(ObjectName.parse(lock.getKey()), lock.getVersion(), Deadline.after(SETTLE_PATIENCE));
+                store.deleteIfVersion(
+                        ObjectName.parse(lock.getKey()), lock.getVersion(), Deadline.after(SETTLE_PATIENCE));
                 released.add(lock);
             } catch (StoreException e) {
                 log.debug("The lock {} cannot be released yet: {}", lock.getKey(), e.getMessage());

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;

@@ -1,9 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
@@ -13,6 +9,7 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -25,11 +22,14 @@ import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Every home's {@link Ledger}, from any node. */
 public final class Homes {
@@ -174,18 +174,29 @@ public final class Homes {
     }
 
     void resume(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        commitForAll(home, sequences, left -> Command.newBuilder()
-                .setResume(Command.Resume.newBuilder().addAllSequences(left)));
+        commitForAll(
+                home,
+                sequences,
+                left -> Command.newBuilder()
+                        .setResume(Command.Resume.newBuilder().addAllSequences(left)));
     }
 
     void age(ShardId home, Map<Long, Long> millisBySequence) throws HomeUnreachable {
-        commitForAll(home, millisBySequence.keySet(), left -> Command.newBuilder()
-                .setAge(Command.Age.newBuilder().putAllMillisBySequence(agesOf(left, millisBySequence::get))));
+        commitForAll(
+                home,
+                millisBySequence.keySet(),
+                left -> Command.newBuilder()
+                        .setAge(Command.Age.newBuilder().putAllMillisBySequence(agesOf(left, millisBySequence::get))));
     }
 
     void resetAges(ShardId home, List<Long> sequences) throws HomeUnreachable {
-        commitForAll(home, sequences, left -> Command.newBuilder()
-                .setAge(Command.Age.newBuilder().setIsReset(true).putAllMillisBySequence(agesOf(left, _ -> 0L))));
+        commitForAll(
+                home,
+                sequences,
+                left -> Command.newBuilder()
+                        .setAge(Command.Age.newBuilder()
+                                .setIsReset(true)
+                                .putAllMillisBySequence(agesOf(left, _ -> 0L))));
     }
 
     private static Map<Long, Long> agesOf(List<Long> sequences, Function<Long, Long> millis) {
@@ -202,7 +213,9 @@ public final class Homes {
     }
 
     void released(ShardId home, List<AppliedWrite> locks) throws HomeUnreachable {
-        commit(home, Command.newBuilder().setReleased(Command.Released.newBuilder().addAllLocks(locks)));
+        commit(
+                home,
+                Command.newBuilder().setReleased(Command.Released.newBuilder().addAllLocks(locks)));
     }
 
     /** Returns whether more entries have expired than it could drop at once. */

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Verdict;
@@ -265,11 +265,13 @@ public final class Recovery {
     }
 
     private void releaseLocks(Replica replica) throws NotApplied {
-        List<AppliedWrite> locks = replica.read(HomeMachine.ID, (view, _) -> new Entries(view)
-                .abandonedLocks()
-                .filter(lock -> !node.breaker().isOpen(KeyHash.of(lock.getKey())))
-                .limit(MAX_LOCKS_RELEASED_AT_ONCE)
-                .toList());
+        List<AppliedWrite> locks = replica.read(
+                HomeMachine.ID,
+                (view, _) -> new Entries(view)
+                        .abandonedLocks()
+                        .filter(lock -> !node.breaker().isOpen(KeyHash.of(lock.getKey())))
+                        .limit(MAX_LOCKS_RELEASED_AT_ONCE)
+                        .toList());
         isReleasing = true;
         spawn(() -> node.closing().release(home, locks), () -> isReleasing = false);
     }

@@ -1,11 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.driftwood.store.object.StoreException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -32,14 +26,20 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosingTest {
     @Test
@@ -139,7 +139,8 @@ class ClosingTest {
         InvocationNumber failing = afterMakingFolders(homes, "failing");
         var _ = isGivenUp
                 ? closing.giveUp(failing, fault)
-                : homes.finish(failing, 5, 5, Ending.newBuilder().setFault(fault).build(), Optional.empty());
+                : homes.finish(
+                        failing, 5, 5, Ending.newBuilder().setFault(fault).build(), Optional.empty());
 
         recoveryOf(homes, closing, new AtomicLong()).review(home);
         isDown.set(false);
@@ -152,11 +153,13 @@ class ClosingTest {
     /** Of its three folders, it removes one and writes in another. Each write makes the next version. */
     private static InvocationNumber afterMakingFolders(Homes homes, String id) throws HomeUnreachable {
         var request = Request.newBuilder().setId(id).build();
-        var number = InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+        var number = InvocationNumber.of(
+                homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
         List<String> keys = List.of("removed/", "removed/", "out/", "out/file", "db.lock/");
         for (int step = 0; step < keys.size(); step++) {
             var intent = Intent.newBuilder().setKey(id + "/" + keys.get(step)).setPreviousWriteVersion(step);
-            var _ = homes.intend(number, step, intent.setMakesFolder(step % 2 == 0).build());
+            var _ = homes.intend(
+                    number, step, intent.setMakesFolder(step % 2 == 0).build());
         }
         return number;
     }

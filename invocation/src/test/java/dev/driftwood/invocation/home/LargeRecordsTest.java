@@ -87,7 +87,11 @@ class LargeRecordsTest implements GroupCalls {
         var ages = new HashMap<Long, Long>();
         for (int i = 0; i < records; i++) {
             Request request = request("id-" + i, i, " ".repeat(ARGUMENT_BYTES));
-            ages.put(homes.accept(request, FirstStep.getDefaultInstance()).getEntry().getSequence(), 1000L + i);
+            ages.put(
+                    homes.accept(request, FirstStep.getDefaultInstance())
+                            .getEntry()
+                            .getSequence(),
+                    1000L + i);
         }
 
         homes.age(HOME, ages);
@@ -101,7 +105,9 @@ class LargeRecordsTest implements GroupCalls {
     @Override
     public ByteString propose(Recipient to, MachineId id, ByteString body, Deadline deadline) {
         log.add(Command.newBuilder().setMachine(id.value()).setBody(body).build());
-        return state.apply(1, log.size() - 1, List.of(log.getLast()), machines).getFirst().getResult();
+        return state.apply(1, log.size() - 1, List.of(log.getLast()), machines)
+                .getFirst()
+                .getResult();
     }
 
     @Override
@@ -110,6 +116,10 @@ class LargeRecordsTest implements GroupCalls {
     }
 
     private static Request request(String id, long seed, String arguments) {
-        return Request.newBuilder().setId(id).setSeed(seed).setArguments(arguments).build();
+        return Request.newBuilder()
+                .setId(id)
+                .setSeed(seed)
+                .setArguments(arguments)
+                .build();
     }
 }

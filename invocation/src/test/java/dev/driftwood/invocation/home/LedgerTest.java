@@ -93,7 +93,8 @@ class LedgerTest {
 
     @Test
     void theHistoriesOfThoseThatWentWithTheOtherHalfExpireToo() {
-        IntStream.range(0, 20).forEach(i -> intend(accept("id-" + i, i).getEntry().getSequence()));
+        IntStream.range(0, 20)
+                .forEach(i -> intend(accept("id-" + i, i).getEntry().getSequence()));
 
         new Entries.Editor(table).narrow(HashRange.ALL.lowerHalf());
         IntStream.range(0, 20).forEach(sequence -> finish(sequence, 1));

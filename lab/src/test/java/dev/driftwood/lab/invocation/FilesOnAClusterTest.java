@@ -84,7 +84,10 @@ class FilesOnAClusterTest {
         assertThat(invoke("files", "fail_under_a_lock").errorCode()).isEqualTo("trap");
 
         await().atMost(TestCluster.PATIENCE)
-                .until(() -> cluster.client().send("GET", "/counters/abandoned/", BodyPublishers.noBody()).status() == 404);
+                .until(() -> cluster.client()
+                                .send("GET", "/counters/abandoned/", BodyPublishers.noBody())
+                                .status()
+                        == 404);
     }
 
     private static void deploy(String name, String query) {

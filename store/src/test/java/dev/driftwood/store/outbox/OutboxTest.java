@@ -17,8 +17,14 @@ class OutboxTest {
         var outbox = new Outbox(table);
         var match = OutboxCommand.Match.newBuilder();
         for (int version = 1; version <= 3; version++) {
-            outbox.publish(Event.newBuilder().setObject("bucket/key").setVersion(version).build(), List.of(Outbox.UNMATCHED));
-            match.putBySerial(outbox.lastSerial(), Notify.newBuilder().addSubscriptions(7).build());
+            outbox.publish(
+                    Event.newBuilder()
+                            .setObject("bucket/key")
+                            .setVersion(version)
+                            .build(),
+                    List.of(Outbox.UNMATCHED));
+            match.putBySerial(
+                    outbox.lastSerial(), Notify.newBuilder().addSubscriptions(7).build());
         }
         table.fillEveryEntry();
 

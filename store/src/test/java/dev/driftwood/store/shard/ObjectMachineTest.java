@@ -74,7 +74,9 @@ class ObjectMachineTest {
     void writesThatTravelTogetherStopWhenTheirEntryIsFull() {
         var several = Command.newBuilder();
         for (String line : new String[] {"one", "two"}) {
-            several.getSeveralBuilder().addCommandsBuilder().setWrite(appending("log", line).setTicket(shard.ticket()));
+            several.getSeveralBuilder()
+                    .addCommandsBuilder()
+                    .setWrite(appending("log", line).setTicket(shard.ticket()));
         }
         shard.table.fillEveryEntry();
 

@@ -72,7 +72,9 @@ class WriteOnceTest {
         table.fillEveryEntry();
 
         write(ids.getLast(), 10);
-        assertThat(table.size()).as("a mark and the results of nine invocations").isEqualTo(28);
+        assertThat(table.size())
+                .as("a mark and the results of nine invocations")
+                .isEqualTo(28);
         for (int round = 0; round < 9; round++) {
             ids.forEach(id -> write(id, 0));
             write(ids.getLast(), 10);

@@ -118,7 +118,7 @@ class PerKeyWriteBatcherTest {
                 .setClock(command.getTick().getFrom())
                 .addAllEach(command.getSeveral().getCommandsList().stream()
                         .limit(mostInAnEntry)
-.map(this::apply)
+                        .map(this::apply)
                         .toList())
                 .build();
     }

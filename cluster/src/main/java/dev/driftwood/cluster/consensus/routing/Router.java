@@ -260,7 +260,8 @@ public final class Router {
             case RESULT -> reply.getResult();
             case NOT_APPLIED -> throw new NotApplied(reply.getNotApplied());
             case NO_ROOM -> throw new NotApplied.NoRoom(reply.getNoRoom());
-            case UNKNOWN, APPLIED, MOVED, FROZEN, DEFERRED, OUTCOME_NOT_SET -> throw new OutcomeUnknown(reply.getUnknown());
+            case UNKNOWN, APPLIED, MOVED, FROZEN, DEFERRED, OUTCOME_NOT_SET ->
+                throw new OutcomeUnknown(reply.getUnknown());
         };
     }
 

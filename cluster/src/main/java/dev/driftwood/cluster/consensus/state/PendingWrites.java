@@ -79,7 +79,9 @@ final class PendingWrites implements AutoCloseable {
     }
 
     private static long bytesOf(byte[] key, Optional<ByteString> value) {
-        return (long) ROW_OVERHEAD_BYTES + key.length + value.orElse(ByteString.EMPTY).size();
+        return (long) ROW_OVERHEAD_BYTES
+                + key.length
+                + value.orElse(ByteString.EMPTY).size();
     }
 
     /** It sees only those writes that were {@link #reveal revealed} before each of its steps. */

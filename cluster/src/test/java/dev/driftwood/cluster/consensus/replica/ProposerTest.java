@@ -1,25 +1,25 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.Alarms;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.concurrent.FutureTask;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProposerTest {
@@ -78,20 +78,25 @@ class ProposerTest {
                     for (Command command : batch.getCommandsList()) {
                         replies.add(
                                 replies.size() < 2 && applied.add(command)
-                                        ? Reply.newBuilder().setResult(command.getBody()).build()
+                                        ? Reply.newBuilder()
+                                                .setResult(command.getBody())
+                                                .build()
                                         : Reply.newBuilder().setDeferred(true).build());
                     }
                     return first.thenApply(_ -> replies);
                 },
                 () -> Duration.ZERO);
         List<Command> commands = IntStream.range(0, 11)
-                .mapToObj(i -> Command.newBuilder().setBody(ByteString.copyFromUtf8("" + i)).build())
+                .mapToObj(i -> Command.newBuilder()
+                        .setBody(ByteString.copyFromUtf8("" + i))
+                        .build())
                 .toList();
         var replies = new ArrayList<FutureTask<Reply>>();
         for (Command command : commands) {
             replies.add(new FutureTask<>(() -> twoAtATime.propose(command, Deadline.after(Duration.ofMinutes(1)))));
             Thread caller = Thread.ofPlatform().start(replies.getLast());
-            while (Stream.of(caller.getStackTrace()).noneMatch(frame -> frame.getClassName().equals(Alarms.class.getName()))) {
+            while (Stream.of(caller.getStackTrace())
+                    .noneMatch(frame -> frame.getClassName().equals(Alarms.class.getName()))) {
                 Thread.onSpinWait();
             }
         }
@@ -99,7 +104,8 @@ class ProposerTest {
         first.complete(List.of());
 
         for (int i = 0; i < commands.size(); i++) {
-            assertThat(replies.get(i).get().getResult()).isEqualTo(commands.get(i).getBody());
+            assertThat(replies.get(i).get().getResult())
+                    .isEqualTo(commands.get(i).getBody());
         }
         assertThat(applied).isEqualTo(commands);
         assertThat(sizes).containsExactly(1, 10, 4, 4, 4, 2);

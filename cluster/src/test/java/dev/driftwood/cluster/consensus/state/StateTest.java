@@ -137,7 +137,8 @@ class StateTest {
 
             assertThat(replies.subList(0, 4)).allMatch(Reply::hasResult);
             assertThat(replies.subList(4, 100)).allMatch(Reply::getDeferred);
-            assertThat(state.<Integer>read(3, (view, _) -> Counter.countIn(view))).isEqualTo(4);
+            assertThat(state.<Integer>read(3, (view, _) -> Counter.countIn(view)))
+                    .isEqualTo(4);
         }
     }
 
@@ -154,7 +155,9 @@ class StateTest {
         try (var state = new State(GroupId.MAP, folder, memory)) {
             assertThat(state.apply(1, 1, commands, machines)).isEqualTo(expected);
         }
-        assertThat(expected).filteredOn(Reply::hasResult).hasSizeBetween(1, (int) PendingWrites.FULL_BYTES / 100_000 + 1);
+        assertThat(expected)
+                .filteredOn(Reply::hasResult)
+                .hasSizeBetween(1, (int) PendingWrites.FULL_BYTES / 100_000 + 1);
     }
 
     @Test
