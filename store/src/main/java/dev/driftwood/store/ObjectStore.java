@@ -55,6 +55,7 @@ public interface ObjectStore extends ObjectCalls {
 
     /** Aborts the upload unless it has ended, and returns how it ended. */
     WriteResult abortMultipart(MultipartId upload, Deadline deadline);
+
     @Override
     default void deleteIfVersion(ObjectName name, long version, Deadline deadline) {
         var _ = write(new Mutation.Delete(name, new Condition.VersionIs(version)), deadline);
