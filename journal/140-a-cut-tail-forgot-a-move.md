@@ -23,6 +23,10 @@ state's before it confirms a read. It stops the node if they differ.
 reordered messages, cuts, moves, a split and restarts, and compares each replica's voters with its log and its state with its peers'. Both were seen to fail
 on a3979d73's classes, the second with each of its two seeds within 15 s.
 
+The first form of the fix took any entry before the log's end for a conflict, even one that a snapshot covers. A newcomer was then offered its snapshot
+over and over, and in a busy shard never joined. A longer run of random faults found that. `NewcomersTest.aNewcomerWhoseSnapshotIsAheadOfTheLeadersLastFlushJoins`
+was seen to fail with that form.
+
 ## Cost
 
 A conflicting append is preceded by one local heartbeat. An election reads the headers of the entries since the last configuration. One more private method of Ratis is called.

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
@@ -113,11 +114,21 @@ class NewcomersTest {
         cluster.runUntil(() -> !TestCluster.hasFirstSegment(a));
         a.append("second");
         a.append("third");
+        var needlessOffers = new AtomicInteger();
+        newcomer.tap(Raft.SNAPSHOT, (page, caller, real) -> {
+            SnapshotReceipt receipt = real.handle(page, caller);
+            if (page.getNumber() == 0 && receipt.getHolds()) {
+                needlessOffers.incrementAndGet();
+            }
+            return receipt;
+        });
 
         cluster.want(a, b, newcomer);
         cluster.settle();
 
         cluster.runUntil(() -> newcomer.localItems().contains("third"));
+        // A leader that never finds where to go on from offers its snapshot thousands of times, until its next flush.
+        assertThat(needlessOffers).hasValueLessThan(10);
     }
 
     @Test
