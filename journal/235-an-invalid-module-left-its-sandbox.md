@@ -24,6 +24,8 @@ before any rewriting. clang also gets `-fno-strict-float-cast-overflow` and `-fw
 
 `ValidationTest` has the module's shape, gives seven ill-typed modules straight to the native engine, and compares the verdicts on 12,000 damaged
 modules with V8's. All of those fail without the fix. The first module is now refused with 400, for its bytes after the end.
+Of 40,000 more modules from another seed, none that V8 refuses was accepted. Five that V8 accepts were called invalid: four pad a tag's attribute, which
+the specification makes one byte, and one selects between references in code that can never run.
 
 ## Cost
 
