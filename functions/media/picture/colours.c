@@ -169,17 +169,30 @@ static const gamut GAMUTS[] = {
     {22, {0.3127, 0.329, 1}, {{0.63, 0.34, 1}, {0.295, 0.605, 1}, {0.155, 0.077, 1}}},   // EBU 3213
 };
 
+static void set_light(colour_transform *self, int level, double light) {
+  for (int c = 0; c < RGB; c++) self->to_light[c][level] = fixed_light(light);
+}
+
+static void set_gamut(colour_transform *self, const gamut *gamut) {
+  cmsHPROFILE profile = cmsCreateRGBProfile(&gamut->white, &gamut->primaries, NULL);
+  if (profile == NULL || !read_matrix(self, profile)) dw_fail("memory_limit", "cannot make a colour profile");
+  cmsCloseProfile(profile);
+}
+
+colour_transform *colour_transform_from_adobe_rgb(void) {
+  static const gamut ADOBE_RGB = {0, {0.3127, 0.329, 1}, {{0.64, 0.33, 1}, {0.21, 0.71, 1}, {0.15, 0.06, 1}}};
+  const double GAMMA = 563 / 256.0;
+  colour_transform *self = transform_new(RGB_MODEL);
+  for (int level = 0; level < LEVELS; level++) set_light(self, level, pow(level / 255.0, GAMMA));
+  set_gamut(self, &ADOBE_RGB);
+  return unless_srgb(self);
+}
+
 colour_transform *colour_transform_from_code_points(int primaries, int transfer) {
   colour_transform *self = transform_new(RGB_MODEL);
-  for (int level = 0; level < LEVELS; level++) {
-    int32_t light = fixed_light(light_of(level / 255.0, transfer));
-    for (int c = 0; c < RGB; c++) self->to_light[c][level] = light;
-  }
+  for (int level = 0; level < LEVELS; level++) set_light(self, level, light_of(level / 255.0, transfer));
   for (const gamut *gamut = GAMUTS; gamut < GAMUTS + sizeof GAMUTS / sizeof *GAMUTS; gamut++) {
-    if (gamut->code_point != primaries) continue;
-    cmsHPROFILE profile = cmsCreateRGBProfile(&gamut->white, &gamut->primaries, NULL);
-    if (profile == NULL || !read_matrix(self, profile)) dw_fail("memory_limit", "cannot make a colour profile");
-    cmsCloseProfile(profile);
+    if (gamut->code_point == primaries) set_gamut(self, gamut);
   }
   return unless_srgb(self);
 }
@@ -196,6 +209,42 @@ static __attribute__((noinline)) void apply_curves(const colour_transform *self,
   for (; count > 0; count--, pixel += layout) {
     int red = self->to_light[0][pixel[0]], green = self->to_light[1][pixel[1]], blue = self->to_light[2][pixel[2]];
     for (int c = 0; c < RGB; c++) pixel[c] = mix(self, matrix[c], red, green, blue);
+  }
+}
+
+bool colour_transform_needs_depth(const colour_transform *self) {
+  // Rounding alone makes steps of two.
+  enum { MAX_STEP = 2 };
+  for (int level = 1; self != NULL && self->tables == NULL && level < LEVELS; level++) {
+    if (self->to_level[self->to_light[1][level]] - self->to_level[self->to_light[1][level - 1]] > MAX_STEP) return true;
+  }
+  return false;
+}
+
+// A deep sample is 257 times its level, and the curve is nearly straight between two levels.
+enum { DEEP_STEP = DEEP_WHITE / (LEVELS - 1) };
+
+static inline int deep_light(const int32_t to_light[LEVELS], int sample) {
+  int level = sample / DEEP_STEP, part = sample % DEEP_STEP;
+  return part == 0 ? to_light[level] : to_light[level] + (to_light[level + 1] - to_light[level]) * part / DEEP_STEP;
+}
+
+void narrow_pixels(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count) {
+  for (size_t i = 0; i < count * RGBA; i++) to[i] = (from[i] + DEEP_STEP / 2) / DEEP_STEP;
+  for (size_t at = 0; self != NULL && at < count * RGBA; at += RGBA) {
+    int light[RGB];
+    for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[at + c]);
+    for (int c = 0; c < RGB; c++) to[at + c] = mix(self, self->matrix[c], light[0], light[1], light[2]);
+  }
+  premultiply(to, count);
+}
+
+void unpremultiply_deep(uint16_t *pixel, size_t count) {
+  for (; count > 0; count--, pixel += RGBA) {
+    uint32_t alpha = pixel[3];
+    for (int c = 0; c < RGB && alpha < DEEP_WHITE; c++) {
+      pixel[c] = pixel[c] >= alpha ? DEEP_WHITE : ((uint32_t)pixel[c] * DEEP_WHITE + alpha / 2) / alpha;
+    }
   }
 }
 

@@ -16,6 +16,18 @@ colour_transform *colour_transform_from_profile(const uint8_t *profile, size_t l
 // The code points are those of ITU-T H.273. Light above the white of a page, in PQ and HLG, is compressed to fit.
 colour_transform *colour_transform_from_code_points(int primaries, int transfer);
 
+colour_transform *colour_transform_from_adobe_rgb(void);
+
+// Whether its curve is so steep, as a linear or an HDR one is, that samples which were first cut to 8 bits would reach
+// only some of sRGB's levels. A deeper picture must then be converted as it is decoded, by narrow_pixels.
+bool colour_transform_needs_depth(const colour_transform *self);
+
+enum { DEEP_WHITE = UINT16_MAX };
+
+// Turns RGBA of 16 bits, which is not premultiplied, into the layout RGBA. The transform is NULL, or one that needs depth.
+void narrow_pixels(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count);
+void unpremultiply_deep(uint16_t *pixels, size_t count);
+
 // Inks become RGB. Any other picture keeps its layout.
 void colour_transform_apply(const colour_transform *self, picture *picture);
 

@@ -5,7 +5,7 @@
 
 #include "io/bytes.h"
 #include "picture/decoding.h"
-#include "picture/heif_tile.h"
+#include "picture/heif_deep.h"
 
 // Up to this scale, shrinking hides the edges of blocks as well as the codec's own filters would.
 static const double SCALE_THAT_HIDES_BLOCKS = 1 / 3.0;
@@ -21,7 +21,8 @@ enum {
 enum { MATRIX_FROM_PRIMARIES = 12, BT2020_PRIMARIES = 9, DISPLAY_P3_PRIMARIES = 12 };
 enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219, NO_COLOUR = 128 };
 
-// One row of tiles, with samples of 8 bits.
+// One row of tiles, with samples of 8 bits. If those would be too few for its curve, it is converted as it is decoded,
+// and its only plane is of RGBA.
 typedef struct {
   heif_file *file;
   const heif_item *item;
@@ -29,6 +30,9 @@ typedef struct {
   tile_decoder *decoder;
   tile_format format;  // Of the first tile.
   picture planes[RGB];
+  colour_transform *colours;
+  bool is_deep;
+  const picture *alpha;  // NULL if this is the band of the alpha plane itself, which has no colours.
   int top, rows;  // In pixels of the picture.
 } band;
 
@@ -37,9 +41,9 @@ static int x_shift(const band *self, int plane) { return plane > 0 ? self->forma
 static int y_shift(const band *self, int plane) { return plane > 0 ? self->format.chroma_y_shift : 0; }
 static int shift_up(int length, int shift) { return (length + shift) >> shift; }
 
-static band band_open(heif_file *file, const heif_item *item, bool shrinks_much) {
+static band band_open(heif_file *file, const heif_item *item, const picture *alpha, bool shrinks_much) {
   require_decodable_size(file->source, item->width, item->height, MAX_FULLY_DECODED_PIXELS);
-  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .top = 0};
+  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .alpha = alpha};
   const heif_item *tile = self.grid.tiles[0];
   require_decodable_size(file->source, tile->width, tile->height, MAX_FULLY_DECODED_PIXELS);
   require_decodable_size(file->source, tile->width * self.grid.columns, tile->height * self.grid.rows,
@@ -49,83 +53,9 @@ static band band_open(heif_file *file, const heif_item *item, bool shrinks_much)
 
 static void band_close(band *self) {
   for (int plane = 0; plane < RGB; plane++) picture_free(&self->planes[plane]);
+  if (self->is_deep) colour_transform_free(self->colours);
   tile_decoder_free(self->decoder);
   free(self->grid.tiles);
-}
-
-// The container's code points overrule those of the coded picture.
-static void band_take_format(band *self, tile_format format) {
-  const heif_item *first = self->grid.tiles[0];
-  heif_bytes stated = self->item->code_points.at != NULL ? self->item->code_points : first->code_points;
-  if (stated.at != NULL) {
-    format.primaries = heif_take(&stated, 2);
-    format.transfer = heif_take(&stated, 2);
-    int matrix = heif_take(&stated, 2);
-    if (matrix != UNSPECIFIED) format.matrix = matrix;
-    format.full_range = heif_take(&stated, 1) >> 7;
-  }
-  self->format = format;
-  bool splits_colour = (self->grid.columns > 1 && first->width % 2 && format.chroma_x_shift) ||
-                       (self->grid.rows > 1 && first->height % 2 && format.chroma_y_shift);
-  if (format.planes > 1 && splits_colour) heif_fail(self->file->source, "its tiles have an odd size");
-  for (int plane = 0; plane < format.planes; plane++) {
-    self->planes[plane] = picture_new(shift_up(self->item->width, x_shift(self, plane)),
-                                      shift_up(first->height, y_shift(self, plane)), GREY);
-  }
-}
-
-static void narrow_samples(uint8_t *to, const uint8_t *from, int count, int extra_bits) {
-  for (int x = 0; x < count; x++)
-    to[x] = clamp_to_byte((little16(from + 2 * x) + (1 << (extra_bits - 1))) >> extra_bits);
-}
-
-static void band_draw(band *self, const tile *tile, int left, int width) {
-  const tile_format *format = &tile->format, *first = &self->format;
-  if (format->planes != first->planes || format->chroma_x_shift != first->chroma_x_shift ||
-      format->chroma_y_shift != first->chroma_y_shift) {
-    heif_fail(self->file->source, "its tiles differ in format");
-  }
-  for (int plane = 0; plane < format->planes; plane++) {
-    int count = shift_up(width, x_shift(self, plane));
-    for (int y = 0; y < shift_up(self->rows, y_shift(self, plane)); y++) {
-      uint8_t *to = picture_row(&self->planes[plane], y) + (left >> x_shift(self, plane));
-      const uint8_t *from = tile->planes[plane] + y * tile->strides[plane];
-      if (format->bits > 8) {
-        narrow_samples(to, from, count, format->bits - 8);
-      } else {
-        memcpy(to, from, count);
-      }
-    }
-  }
-}
-
-// Decodes the next row of tiles, if there is one.
-static bool band_next(band *self) {
-  int width = self->grid.tiles[0]->width, height = self->grid.tiles[0]->height;
-  self->top += self->rows;
-  self->rows = smaller(height, self->item->height - self->top);
-  if (self->rows == 0) return false;
-  for (int column = 0; column < self->grid.columns; column++) {
-    tile tile = tile_decode(self->decoder, self->grid.tiles[self->top / height * self->grid.columns + column]);
-    if (self->format.planes == 0) band_take_format(self, tile.format);
-    band_draw(self, &tile, column * width, smaller(width, self->item->width - column * width));
-  }
-  return true;
-}
-
-static picture load_alpha(heif_file *file) {
-  const heif_item *item = file->alpha;
-  if (item->width != file->primary->width || item->height != file->primary->height) {
-    heif_fail(file->source, "its alpha plane has another size than its colours");
-  }
-  band band = band_open(file, item, false);
-  picture alpha = picture_new(item->width, item->height, GREY);
-  while (band_next(&band)) memcpy(picture_row(&alpha, band.top), band.planes[0].pixels, band.rows * alpha.width);
-  for (size_t i = 0; !band.format.full_range && i < (size_t)alpha.width * alpha.height; i++) {
-    alpha.pixels[i] = clamp_to_byte((alpha.pixels[i] - LIMITED_BLACK) * 255 / LIMITED_LEVELS);
-  }
-  band_close(&band);
-  return alpha;
 }
 
 static colour_standard standard_of(const band *band) {
@@ -153,6 +83,103 @@ static colour_transform *transform_of(const band *band) {
   size_t length = profile.end - profile.at;
   bool is_grey = band->format.planes == 1 && length >= 20 && memcmp(profile.at + 16, "GRAY", 4) == 0;
   return colour_transform_from_profile(profile.at, length, is_grey ? GREY_MODEL : RGB_MODEL);
+}
+
+// The container's code points overrule those of the coded picture.
+static void band_take_format(band *self, tile_format format) {
+  const heif_item *first = self->grid.tiles[0];
+  heif_bytes stated = self->item->code_points.at != NULL ? self->item->code_points : first->code_points;
+  if (stated.at != NULL) {
+    format.primaries = heif_take(&stated, 2);
+    format.transfer = heif_take(&stated, 2);
+    int matrix = heif_take(&stated, 2);
+    if (matrix != UNSPECIFIED) format.matrix = matrix;
+    format.full_range = heif_take(&stated, 1) >> 7;
+  }
+  self->format = format;
+  bool splits_colour = (self->grid.columns > 1 && first->width % 2 && format.chroma_x_shift) ||
+                       (self->grid.rows > 1 && first->height % 2 && format.chroma_y_shift);
+  if (format.planes > 1 && splits_colour) heif_fail(self->file->source, "its tiles have an odd size");
+  if (self->alpha != NULL) self->colours = transform_of(self);
+  self->is_deep = format.bits > 8 && colour_transform_needs_depth(self->colours);
+  if (self->is_deep) self->planes[0] = picture_new(self->item->width, first->height, RGBA);
+  for (int plane = 0; !self->is_deep && plane < format.planes; plane++) {
+    self->planes[plane] = picture_new(shift_up(self->item->width, x_shift(self, plane)),
+                                      shift_up(first->height, y_shift(self, plane)), GREY);
+  }
+}
+
+static void narrow_samples(uint8_t *to, const uint8_t *from, int count, int extra_bits) {
+  for (int x = 0; x < count; x++)
+    to[x] = clamp_to_byte((little16(from + 2 * x) + (1 << (extra_bits - 1))) >> extra_bits);
+}
+
+static void band_draw(band *self, const tile *tile, int left, int width) {
+  const tile_format *format = &tile->format;
+  for (int plane = 0; plane < format->planes; plane++) {
+    int count = shift_up(width, x_shift(self, plane));
+    for (int y = 0; y < shift_up(self->rows, y_shift(self, plane)); y++) {
+      uint8_t *to = picture_row(&self->planes[plane], y) + (left >> x_shift(self, plane));
+      const uint8_t *from = tile->planes[plane] + y * tile->strides[plane];
+      if (format->bits > 8) {
+        narrow_samples(to, from, count, format->bits - 8);
+      } else {
+        memcpy(to, from, count);
+      }
+    }
+  }
+}
+
+static void band_draw_deep(band *self, const tile *tile, int left, int width) {
+  uint16_t *row = allocate(width, RGBA * sizeof *row);
+  for (int y = 0; y < self->rows; y++) {
+    tile_deep_row(tile, standard_of(self), y, width, self->rows, row);
+    for (int x = 0; self->alpha->pixels != NULL && x < width; x++) {
+      row[x * RGBA + RGB] = picture_row(self->alpha, self->top + y)[left + x] * (DEEP_WHITE / 255);
+    }
+    if (self->item->is_premultiplied) unpremultiply_deep(row, width);
+    narrow_pixels(self->colours, row, picture_row(&self->planes[0], y) + left * RGBA, width);
+  }
+  free(row);
+}
+
+static void require_same_format(const band *self, const tile_format *format) {
+  const tile_format *first = &self->format;
+  if (format->planes != first->planes || format->chroma_x_shift != first->chroma_x_shift ||
+      format->chroma_y_shift != first->chroma_y_shift || (self->is_deep && format->bits != first->bits)) {
+    heif_fail(self->file->source, "its tiles differ in format");
+  }
+}
+
+// Decodes the next row of tiles, if there is one.
+static bool band_next(band *self) {
+  int width = self->grid.tiles[0]->width, height = self->grid.tiles[0]->height;
+  self->top += self->rows;
+  self->rows = smaller(height, self->item->height - self->top);
+  if (self->rows == 0) return false;
+  for (int column = 0; column < self->grid.columns; column++) {
+    tile tile = tile_decode(self->decoder, self->grid.tiles[self->top / height * self->grid.columns + column]);
+    if (self->format.planes == 0) band_take_format(self, tile.format);
+    require_same_format(self, &tile.format);
+    (self->is_deep ? band_draw_deep : band_draw)(self, &tile, column * width,
+                                                 smaller(width, self->item->width - column * width));
+  }
+  return true;
+}
+
+static picture load_alpha(heif_file *file) {
+  const heif_item *item = file->alpha;
+  if (item->width != file->primary->width || item->height != file->primary->height) {
+    heif_fail(file->source, "its alpha plane has another size than its colours");
+  }
+  band band = band_open(file, item, NULL, false);
+  picture alpha = picture_new(item->width, item->height, GREY);
+  while (band_next(&band)) memcpy(picture_row(&alpha, band.top), band.planes[0].pixels, band.rows * alpha.width);
+  for (size_t i = 0; !band.format.full_range && i < (size_t)alpha.width * alpha.height; i++) {
+    alpha.pixels[i] = clamp_to_byte((alpha.pixels[i] - LIMITED_BLACK) * 255 / LIMITED_LEVELS);
+  }
+  band_close(&band);
+  return alpha;
 }
 
 // A grey picture gets planes of colour that are one sample each.
@@ -190,6 +217,23 @@ static void push_band(band *band, decoding *decoding, colour_standard standard, 
   }
 }
 
+static void push_planes(band *band, decoding *decoding, const picture *alpha) {
+  colour_standard standard = standard_of(band);
+  decoding_set_colours(decoding, band->colours);
+  expect_planes(band, decoding, standard, alpha->pixels != NULL);
+  do push_band(band, decoding, standard, alpha);
+  while (band_next(band));
+  for (int y = 0; y < alpha->height; y++) decoding_push(decoding, RGB, picture_row(alpha, y));
+}
+
+static void push_converted(band *band, decoding *decoding) {
+  const heif_item *item = band->item;
+  decoding_expect_rows(decoding, RGBA, (sample_grid){item->width, item->height, 1, 1, -item->left, -item->top});
+  do {
+    for (int y = 0; y < band->rows; y++) decoding_push(decoding, 0, picture_row(&band->planes[0], y));
+  } while (band_next(band));
+}
+
 void heif_load(reader *source, decoding *decoding) {
   heif_file file = heif_open(source);
   picture_header header = heif_header(&file);
@@ -197,15 +241,13 @@ void heif_load(reader *source, decoding *decoding) {
   picture alpha = file.alpha != NULL ? load_alpha(&file) : (picture){0};
 
   demand wanted = decoding_demand(decoding, 0);
-  band band = band_open(&file, file.primary, fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS);
+  band band = band_open(&file, file.primary, &alpha, fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS);
   band_next(&band);
-  colour_standard standard = standard_of(&band);
-  decoding_set_colours(decoding, transform_of(&band));
-  expect_planes(&band, decoding, standard, header.has_alpha);
-  do push_band(&band, decoding, standard, &alpha);
-  while (band_next(&band));
-  for (int y = 0; y < alpha.height; y++) decoding_push(decoding, RGB, picture_row(&alpha, y));
-
+  if (band.is_deep) {
+    push_converted(&band, decoding);
+  } else {
+    push_planes(&band, decoding, &alpha);
+  }
   picture_free(&alpha);
   band_close(&band);
   heif_close(&file);

@@ -21,7 +21,7 @@ static int divide_up(int value, int by) { return (value + by - 1) / by; }
 static int samples_for(double scale) { return fmax(1, fmin(DCTSIZE, ceil(DCTSIZE * scale * OVERSAMPLING))); }
 
 // Column u of the frequencies takes the rows from u * height on.
-static void place_coefficients(jpeg_component *self) {
+static void place_coefficients(jpeg_component *self, bool reads_all) {
   int kept = self->width * self->height;
   for (int k = 0; k < ZIGZAG_PLACES; k++) {
     int u = k < DCTSIZE2 ? ZIGZAG[k] % DCTSIZE : DCTSIZE, v = k < DCTSIZE2 ? ZIGZAG[k] / DCTSIZE : DCTSIZE;
@@ -29,10 +29,11 @@ static void place_coefficients(jpeg_component *self) {
     self->places[k] = (is_kept ? u * self->height + v : kept) * BATCH_BLOCKS;
     if (is_kept) self->last_wanted = k;
   }
+  if (reads_all && self->last_wanted == 0) self->last_wanted = 1;
   self->batch_length = (self->last_wanted == 0 ? 1 : kept + 1) * BATCH_BLOCKS;
 }
 
-static sample_grid component_init(jpeg_component *self, int index, j_decompress_ptr jpeg, demand wanted) {
+static void component_init(jpeg_component *self, int index, j_decompress_ptr jpeg, demand wanted, bool reads_all) {
   const jpeg_component_info *info = &jpeg->comp_info[index];
   double x_share = (double)info->h_samp_factor / jpeg->max_h_samp_factor;
   double y_share = (double)info->v_samp_factor / jpeg->max_v_samp_factor;
@@ -46,12 +47,12 @@ static sample_grid component_init(jpeg_component *self, int index, j_decompress_
   };
   self->blocks_across = divide_up(info->width_in_blocks, self->across) * self->across;
   self->blocks_down = divide_up(info->height_in_blocks, self->down) * self->down;
-  place_coefficients(self);
+  place_coefficients(self, reads_all);
   self->batches_across = divide_up(self->blocks_across, BATCH_BLOCKS);
   self->rows_held = jpeg->progressive_mode ? self->blocks_down : self->down;
   self->coefficients = dw_alloc((size_t)self->rows_held * self->batches_across * self->batch_length * sizeof(int16_t));
   self->band = picture_new(self->batches_across * BATCH_BLOCKS * self->width + DCTSIZE, self->height, GREY);
-  return (sample_grid){
+  self->grid = (sample_grid){
       .width = divide_up(info->downsampled_width * self->width, DCTSIZE),
       .height = divide_up(info->downsampled_height * self->height, DCTSIZE),
       .x_scale = x_share * self->width / DCTSIZE,
@@ -59,12 +60,14 @@ static sample_grid component_init(jpeg_component *self, int index, j_decompress_
   };
 }
 
-void jpeg_components_init(jpeg_component components[], j_decompress_ptr jpeg, decoding *decoding) {
+void jpeg_components_init(jpeg_component components[], j_decompress_ptr jpeg, const decoding *decoding, bool reads_all) {
+  for (int i = 0; i < jpeg->num_components; i++) component_init(&components[i], i, jpeg, decoding_demand(decoding, i), reads_all);
+}
+
+void jpeg_components_announce(const jpeg_component components[], int count, decoding *decoding) {
   sample_grid grids[RGB];
-  for (int i = 0; i < jpeg->num_components; i++) {
-    grids[i] = component_init(&components[i], i, jpeg, decoding_demand(decoding, i));
-  }
-  if (jpeg->num_components == 1) {
+  for (int i = 0; i < count; i++) grids[i] = components[i].grid;
+  if (count == 1) {
     decoding_expect_rows(decoding, GREY, grids[0]);
   } else {
     decoding_expect_planes(decoding, RGB, grids, JPEG_COLOURS);

@@ -28,11 +28,15 @@ typedef struct {
   int16_t *coefficients;
   int batch_length, batches_across, rows_held;
   picture band;  // The samples of one row of blocks.
+  sample_grid grid;
 } jpeg_component;
 
-// Chooses the size of each component's blocks from what `decoding` needs, and tells it what to expect. A component
-// holds all its coefficients if the picture is progressive, and otherwise those of one row of units.
-void jpeg_components_init(jpeg_component components[], j_decompress_ptr jpeg, decoding *decoding);
+// Chooses the size of each component's blocks from what `decoding` needs. A component holds all its coefficients if the
+// picture is progressive, and otherwise those of one row of units. With `reads_all`, none wants only its averages.
+void jpeg_components_init(jpeg_component components[], j_decompress_ptr jpeg, const decoding *decoding, bool reads_all);
+
+// Tells `decoding` what to expect. Call it before the first push.
+void jpeg_components_announce(const jpeg_component components[], int count, decoding *decoding);
 void jpeg_components_free(jpeg_component components[], int count);
 
 // Call it at the start of each scan of the component. The table that is in force at the first one counts.

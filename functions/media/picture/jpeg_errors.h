@@ -8,6 +8,10 @@
 // Some cameras pad before a marker. More than this may be picture data that the decoder lost track of.
 enum { MAX_STRAY_BYTES = 64 };
 
+// Zeros are valid codes, so a stretch that was never written decodes without an error, and only ends in the wrong place.
+// The last units of a sound scan may end in zero bits too, but in fewer than this unless the picture is flat there.
+enum { SUSPICIOUS_ZERO_BYTES = 4 };
+
 typedef struct {
   struct jpeg_error_mgr manager;
   const char *subject;

@@ -1,36 +1,18 @@
 #include <math.h>
 
+#include "picture/exif.h"
 #include "picture/jpeg_scan.h"
+#include "picture/jpeg_source.h"
 
 enum { EXIF_MARKER = JPEG_APP0 + 1, PROFILE_MARKER = JPEG_APP0 + 2, MAX_MARKER_BYTES = 0xFFFF };
 
-// Hands libjpeg the reader's window, without a copy.
-typedef struct {
-  struct jpeg_source_mgr manager;
-  reader *reader;
-} jpeg_source;
-
-static void do_nothing(j_decompress_ptr jpeg) { (void)jpeg; }
-
-static boolean fill_input(j_decompress_ptr jpeg) {
-  reader *source = ((jpeg_source *)jpeg->src)->reader;
-  jpeg->src->bytes_in_buffer = reader_borrow(source, &jpeg->src->next_input_byte, SIZE_MAX);
-  if (jpeg->src->bytes_in_buffer == 0) reader_fail_truncated(source);
-  return TRUE;
-}
-
-static void skip_input(j_decompress_ptr jpeg, long count) {
-  ((jpeg_source *)jpeg->src)->reader->position += (int64_t)count - (int64_t)jpeg->src->bytes_in_buffer;
-  jpeg->src->bytes_in_buffer = 0;
-}
-
-static orientation find_orientation(j_decompress_ptr jpeg) {
+static exif read_exif(j_decompress_ptr jpeg) {
   for (jpeg_saved_marker_ptr marker = jpeg->marker_list; marker != NULL; marker = marker->next) {
     if (marker->data_length > 4 && memcmp(marker->data, "Exif", 4) == 0) {
-      return orientation_from_exif(marker->data, marker->data_length);
+      return exif_read(marker->data, marker->data_length);
     }
   }
-  return (orientation){0};
+  return (exif){0};
 }
 
 typedef struct {
@@ -43,13 +25,11 @@ static picture_header jpeg_open(jpeg_file *self, reader *source, bool wants_prof
   j_decompress_ptr jpeg = &self->jpeg;
   jpeg->err = jpeg_errors_init(&self->errors, source->key);
   jpeg_create_decompress(jpeg);
-  self->input =
-      (jpeg_source){{NULL, 0, do_nothing, fill_input, skip_input, jpeg_resync_to_restart, do_nothing}, source};
-  jpeg->src = &self->input.manager;
+  jpeg_source_attach(&self->input, jpeg, source);
   jpeg_save_markers(jpeg, EXIF_MARKER, MAX_MARKER_BYTES);
   if (wants_profile) jpeg_save_markers(jpeg, PROFILE_MARKER, MAX_MARKER_BYTES);
   jpeg_read_header(jpeg, TRUE);
-  return (picture_header){"jpeg", jpeg->image_width, jpeg->image_height, .orientation = find_orientation(jpeg)};
+  return (picture_header){"jpeg", jpeg->image_width, jpeg->image_height, .orientation = read_exif(jpeg).orientation};
 }
 
 picture_header jpeg_probe(reader *source) {
@@ -67,37 +47,45 @@ static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *sourc
   uint8_t *profile = NULL;
   unsigned length = 0;
   jpeg_read_icc_profile(jpeg, &profile, &length);
+  if (length == 0 && space == JCS_RGB && read_exif(jpeg).is_adobe_rgb) return colour_transform_from_adobe_rgb();
   colour_model model = space == JCS_GRAYSCALE ? GREY_MODEL : space == JCS_RGB ? RGB_MODEL : CMYK_MODEL;
   colour_transform *transform = colour_transform_from_profile(profile, length, model);
   free(profile);
   return transform;
 }
 
-static void decode_plain(j_decompress_ptr jpeg, const reader *source, decoding *decoding) {
+// Returns false if it must be done again, with `reads_all`.
+static bool decode_plain(j_decompress_ptr jpeg, const reader *source, decoding *decoding, bool reads_all) {
   jpeg_scan *scan = dw_alloc(sizeof *scan);
   scan->jpeg = jpeg;
   scan->source = source;
-  jpeg_components_init(scan->components, jpeg, decoding);
-  (jpeg->progressive_mode ? jpeg_read_progressive : jpeg_read_sequential)(scan, decoding);
+  jpeg_components_init(scan->components, jpeg, decoding, reads_all);
+  if (!jpeg->progressive_mode) jpeg_read_sequential(scan, decoding);
+  bool is_done = !jpeg->progressive_mode || jpeg_read_progressive(scan, decoding);
   jpeg_components_free(scan->components, jpeg->num_components);
   free(scan);
+  return is_done;
 }
 
 // No row of a picture that has several scans is final before the last one.
-static void start_after_all_scans(j_decompress_ptr jpeg) {
+static void start_after_all_scans(j_decompress_ptr jpeg, const reader *source) {
   jpeg->buffered_image = TRUE;
   jpeg_start_decompress(jpeg);
   while (jpeg_consume_input(jpeg) != JPEG_REACHED_EOI) jpeg_require_few_scans(jpeg);
+  for (int i = 0; i < jpeg->num_components; i++) {
+    if (jpeg->comp_info[i].quant_table == NULL) reader_fail_truncated(source);
+  }
   jpeg_start_output(jpeg, jpeg->input_scan_number);
 }
 
 // libjpeg decodes the rare kinds: arithmetic codes, RGB, CMYK, and unusual arrangements of scans and tables.
-static void decode_rare(j_decompress_ptr jpeg, decoding *decoding) {
+static void decode_rare(j_decompress_ptr jpeg, const reader *source, decoding *decoding) {
+  jpeg_source_guard_scans(jpeg);
   demand wanted = decoding_demand(decoding, 0);
   jpeg->scale_num = fmin(DCTSIZE, floor(DCTSIZE * fmax(wanted.x_scale, wanted.y_scale)) + 1);
   jpeg->scale_denom = DCTSIZE;
   if (jpeg_has_multiple_scans(jpeg)) {
-    start_after_all_scans(jpeg);
+    start_after_all_scans(jpeg, source);
   } else {
     jpeg_start_decompress(jpeg);
   }
@@ -110,7 +98,6 @@ static void decode_rare(j_decompress_ptr jpeg, decoding *decoding) {
     decoding_push(decoding, 0, row);
   }
   free(row);
-  // Damage in the middle of a scan often shows only as bytes left over at its end.
   if (!jpeg->buffered_image) jpeg_finish_decompress(jpeg);
 }
 
@@ -120,10 +107,13 @@ void jpeg_load(reader *source, decoding *decoding) {
   picture_header header = jpeg_open(&file, source, true);
   decoding_start(decoding, &header, MAX_JPEG_PIXELS);
   decoding_set_colours(decoding, transform_of(jpeg, source));
-  if (jpeg_is_plain_sequential(jpeg) || jpeg_is_plain_progressive(jpeg)) {
-    decode_plain(jpeg, source, decoding);
-  } else {
-    decode_rare(jpeg, decoding);
+  if (!jpeg_is_plain_sequential(jpeg) && !jpeg_is_plain_progressive(jpeg)) {
+    decode_rare(jpeg, source, decoding);
+  } else if (!decode_plain(jpeg, source, decoding, false)) {
+    jpeg_destroy_decompress(jpeg);
+    source->position = 0;
+    jpeg_open(&file, source, false);
+    decode_plain(jpeg, source, decoding, true);
   }
   jpeg_destroy_decompress(jpeg);
   decoding_end_frame(decoding, 0);

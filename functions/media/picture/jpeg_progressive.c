@@ -2,7 +2,7 @@
 // one more bit of them. No sample is known before the last scan, so the coefficients that are wanted are all held.
 //
 // Reading a further bit needs to know which coefficients are not zero so far, wanted or not, and one word for each
-// block says so. When only the averages are wanted, which is two bytes a block, the other scans are not read at all.
+// block says so. When only the averages are wanted, which is two bytes a block, the other scans are only skipped.
 
 #include <jerror.h>
 
@@ -16,6 +16,7 @@ enum { LONGEST_RUN = 15, MAX_LOW_BIT = 13 };
 static struct {
   huffman_code changes[RGB], runs;
   uint64_t *nonzero[RGB];  // For each block, bit k is set if coefficient k is not zero.
+  bool is_in_doubt;
 } state;
 
 static jpeg_component *component_of(jpeg_scan *scan, int index) {
@@ -190,7 +191,7 @@ static int read_scan(jpeg_scan *scan) {
   j_decompress_ptr jpeg = scan->jpeg;
   const jpeg_component *first = component_of(scan, 0);
   const jpeg_component_info *info = jpeg->cur_comp_info[0];
-  if (jpeg->Ss > 0 && first->last_wanted == 0) return jpeg_scan_skip(scan);
+  if (jpeg->Ss > 0 && first->last_wanted == 0) return jpeg_scan_skip(scan, &state.is_in_doubt);
   if (jpeg->Ss > 0) huffman_code_init(&state.runs, jpeg, jpeg->ac_huff_tbl_ptrs, info->ac_tbl_no);
   for (int i = 0; jpeg->Ss == 0 && jpeg->Ah == 0 && i < jpeg->comps_in_scan; i++) {
     jpeg_component_take_steps(component_of(scan, i), jpeg);
@@ -227,7 +228,7 @@ bool jpeg_is_plain_progressive(j_decompress_ptr jpeg) {
          (jpeg->jpeg_color_space == JCS_GRAYSCALE || jpeg->jpeg_color_space == JCS_YCbCr);
 }
 
-void jpeg_read_progressive(jpeg_scan *scan, decoding *decoding) {
+bool jpeg_read_progressive(jpeg_scan *scan, decoding *decoding) {
   jpeg_component *components = scan->components;
   int count = scan->jpeg->num_components;
   for (int i = 0; i < count; i++) {
@@ -236,9 +237,13 @@ void jpeg_read_progressive(jpeg_scan *scan, decoding *decoding) {
   }
   read_all_scans(scan);
   for (int i = 0; i < count; i++) free(state.nonzero[i]);
+  bool is_in_doubt = state.is_in_doubt;
   memset(&state, 0, sizeof state);  // Zeros do not travel.
+  if (is_in_doubt) return false;
+  jpeg_components_announce(components, count, decoding);
   for (int i = 0; i < count; i++) {
     int rows = components[i].blocks_down / components[i].down;
     for (int row = 0; row < rows; row++) jpeg_component_push(&components[i], row, decoding);
   }
+  return true;
 }

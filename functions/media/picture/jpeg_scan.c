@@ -27,10 +27,26 @@ static __attribute__((noinline)) size_t copy_until_escape(uint8_t *to, const uin
   return done;
 }
 
+static bool are_zeros(const uint8_t *bytes, size_t count) {
+  while (count > 0 && bytes[count - 1] == 0) count--;
+  return count == 0;
+}
+
+// The least that a disk loses is a sector, so samples this far apart cannot miss it.
+static void look_for_hole(jpeg_scan *self) {
+  enum { SAMPLE_BYTES = 32, STEP_BYTES = 192 };
+  for (size_t at = 0; at + SAMPLE_BYTES <= self->used_bits / 8; at += STEP_BYTES) {
+    self->may_have_hole |= are_zeros(self->bytes + at, SAMPLE_BYTES);
+  }
+}
+
+// Keeps the last few bytes that were used, for ends_in_zeros.
 static void top_up(jpeg_scan *self) {
-  self->length -= self->used_bits / 8;
-  memmove(self->bytes, self->bytes + self->used_bits / 8, self->length);
-  self->used_bits %= 8;
+  look_for_hole(self);
+  size_t used = self->used_bits / 8, dropped = used > SUSPICIOUS_ZERO_BYTES ? used - SUSPICIOUS_ZERO_BYTES : 0;
+  self->length -= dropped;
+  memmove(self->bytes, self->bytes + dropped, self->length);
+  self->used_bits -= 8 * dropped;
   struct jpeg_source_mgr *input = self->jpeg->src;
   while (self->marker == 0 && self->length < CHUNK_BYTES) {
     size_t room = CHUNK_BYTES - 1 - self->length, held = input->bytes_in_buffer;
@@ -62,14 +78,16 @@ static bool is_at_padding(const jpeg_scan *self) {
   return (self->bytes[self->used_bits / 8] & padding) == padding;
 }
 
+static void pass_segment(jpeg_scan *self) {
+  for (self->used_bits = 8 * self->length; self->marker == 0; self->used_bits = 8 * self->length) top_up(self);
+}
+
 // Passes over what is left of the segment, and returns the marker that ends it.
 static int next_segment(jpeg_scan *self) {
-  while (self->marker == 0) {
-    self->used_bits = 8 * self->length;
-    top_up(self);
-  }
+  pass_segment(self);
   int marker = self->marker;
   self->used_bits = self->length = self->marker = self->empty_blocks = 0;
+  self->may_have_hole = false;
   memset(self->averages, 0, sizeof self->averages);
   return marker;
 }
@@ -109,25 +127,36 @@ static bool rest_is_picture(jpeg_scan *self, unit_reader *read) {
   }
 }
 
-static bool rest_is_zeros(const jpeg_scan *self) {
-  size_t at = self->length - bytes_left(self);
-  while (at < self->length && self->bytes[at] == 0) at++;
-  return at == self->length;
+static bool ends_in_zeros(const jpeg_scan *self) {
+  size_t end = self->length - bytes_left(self);
+  return end >= SUSPICIOUS_ZERO_BYTES && are_zeros(self->bytes + end - SUSPICIOUS_ZERO_BYTES, SUSPICIOUS_ZERO_BYTES);
+}
+
+// Whether what is left of the segment was put there after a whole scan.
+static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
+  size_t left = bytes_left(self);
+  if (left == 0) return self->marker != END_OF_FILE || !ends_in_zeros(self) || is_at_padding(self);
+  if (ends_in_zeros(self)) return false;
+  if (are_zeros(self->bytes + self->length - left, left)) return true;
+  look_for_hole(self);
+  if (self->may_have_hole) return false;
+  return left <= MAX_STRAY_BYTES || (read != NULL && is_at_padding(self) && !rest_is_picture(self, read));
 }
 
 int jpeg_scan_finish(jpeg_scan *self, unit_reader *read) {
   hold_a_unit(self);
   size_t left = bytes_left(self);
-  bool is_harmless = left <= MAX_STRAY_BYTES || rest_is_zeros(self) ||
-                     (read != NULL && is_at_padding(self) && !rest_is_picture(self, read));
-  if (!is_harmless) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
+  if (!rest_is_filler(self, read)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
   return next_segment(self);
 }
 
-int jpeg_scan_skip(jpeg_scan *self) {
+int jpeg_scan_skip(jpeg_scan *self, bool *is_in_doubt) {
   int marker;
-  do marker = next_segment(self);
-  while (marker >= JPEG_RST0 && marker < JPEG_RST0 + RESTART_MARKERS);
-  if (marker == END_OF_FILE) reader_fail_truncated(self->source);
+  do {
+    pass_segment(self);
+    look_for_hole(self);
+    *is_in_doubt |= self->may_have_hole || self->marker == END_OF_FILE;
+    marker = next_segment(self);
+  } while (marker >= JPEG_RST0 && marker < JPEG_RST0 + RESTART_MARKERS);
   return marker;
 }

@@ -21,6 +21,7 @@ typedef struct {
   // The scan's bytes up to the next marker, a chunk at a time, and without their escapes.
   size_t used_bits, length;
   int marker;  // Zero until the chunk reaches it.
+  bool may_have_hole;  // Whether units were read from a long run of zeros.
   uint8_t bytes[CHUNK_BYTES + MAX_UNIT_BYTES];
 
   // What passes from one unit to the next, until a restart marker.
@@ -57,12 +58,14 @@ void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read);
 // that are left over here, but some cameras leave bytes too. If `read` is not NULL, it is used to tell them apart.
 int jpeg_scan_finish(jpeg_scan *self, unit_reader *read);
 
-// Passes over a whole scan, and returns the marker that follows it.
-int jpeg_scan_skip(jpeg_scan *self);
+// Passes over a whole scan, and returns the marker that follows it. Sets `is_in_doubt` if the scan may not be whole.
+int jpeg_scan_skip(jpeg_scan *self, bool *is_in_doubt);
 
 // Call these after jpeg_read_header. They are true of grey and of YCbCr, as cameras and editors write them.
 bool jpeg_is_plain_sequential(j_decompress_ptr jpeg);
 bool jpeg_is_plain_progressive(j_decompress_ptr jpeg);
 
 void jpeg_read_sequential(jpeg_scan *self, decoding *decoding);
-void jpeg_read_progressive(jpeg_scan *self, decoding *decoding);
+
+// Returns false, having pushed nothing, if it skipped scans that look damaged. Only reading all of them can tell.
+bool jpeg_read_progressive(jpeg_scan *self, decoding *decoding);

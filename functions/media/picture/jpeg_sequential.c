@@ -131,6 +131,7 @@ void jpeg_read_sequential(jpeg_scan *scan, decoding *decoding) {
   jpeg_component *components = scan->components, *end = components + jpeg->num_components;
   codes_init(&brightness_codes, jpeg, &jpeg->comp_info[0]);
   if (jpeg->num_components > 1) codes_init(&colour_codes, jpeg, &jpeg->comp_info[1]);
+  jpeg_components_announce(components, jpeg->num_components, decoding);
   unit_reader *read = read_averages;
   for (jpeg_component *component = components; component < end; component++) {
     jpeg_component_take_steps(component, jpeg);

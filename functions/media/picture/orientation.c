@@ -2,15 +2,6 @@
 
 #include <string.h>
 
-#include "io/bytes.h"
-
-// EXIF data is a TIFF file, in either byte order, perhaps after the prefix "Exif\0\0":
-//
-//   header     "II" or "MM" | 42 (2) | offset of the first directory (4)
-//   directory  count (2) | entries
-//   entry      tag (2) | type (2) | count (4) | value (4)
-enum { PREFIX_BYTES = 6, HEADER_BYTES = 8, ENTRY_BYTES = 12, VALUE_OFFSET = 8, ORIENTATION_TAG = 0x0112 };
-
 static const orientation BY_TAG_VALUE[] = {
     [2] = {.mirror_x = true},
     [3] = {.mirror_x = true, .mirror_y = true},
@@ -21,28 +12,8 @@ static const orientation BY_TAG_VALUE[] = {
     [8] = {.mirror_x = true, .transpose = true},
 };
 
-static uint32_t tag_value(const uint8_t *tiff, size_t length) {
-  if (length < HEADER_BYTES) return 0;
-  bool little = tiff[0] == 'I';
-  uint64_t at = little ? little32(tiff + 4) : big32(tiff + 4);
-  if (at + 2 > length) return 0;
-  uint32_t entries = little ? little16(tiff + at) : big16(tiff + at);
-  for (at += 2; entries > 0 && at + ENTRY_BYTES <= length; at += ENTRY_BYTES, entries--) {
-    const uint8_t *entry = tiff + at;
-    if ((little ? little16(entry) : big16(entry)) == ORIENTATION_TAG) {
-      return little ? little16(entry + VALUE_OFFSET) : big16(entry + VALUE_OFFSET);
-    }
-  }
-  return 0;
-}
-
 orientation orientation_from_tag(uint32_t value) {
   return BY_TAG_VALUE[value < sizeof BY_TAG_VALUE / sizeof *BY_TAG_VALUE ? value : 0];
-}
-
-orientation orientation_from_exif(const uint8_t *exif, size_t length) {
-  size_t prefix = length >= PREFIX_BYTES && memcmp(exif, "Exif\0", PREFIX_BYTES) == 0 ? PREFIX_BYTES : 0;
-  return orientation_from_tag(tag_value(exif + prefix, length - prefix));
 }
 
 int orientation_stored_side(orientation self, int seen_side) {

@@ -13,9 +13,6 @@ typedef struct {
 // The meaning of a value of the orientation tag of TIFF and EXIF. One that has none means upright.
 orientation orientation_from_tag(uint32_t value);
 
-// Reads the tag from a block of EXIF data. Damaged or missing metadata means upright.
-orientation orientation_from_exif(const uint8_t *exif, size_t length);
-
 // Which stored side a viewer sees as LEFT, TOP, RIGHT or BOTTOM.
 int orientation_stored_side(orientation self, int seen_side);
 

@@ -1,17 +1,21 @@
-// Reads the first page of a TIFF file, a strip or a row of tiles at a time. libtiff turns every kind of sample to RGBA.
+// Reads the first page of a TIFF file, a strip or a row of tiles at a time.
 
 #include <tiffio.h>
 
 #include "picture/decoding.h"
+#include "picture/tiff_samples.h"
 
 enum { MAX_ALLOCATION_BYTES = 400 << 20, MAX_HELD_BYTES = 256 << 20, MESSAGE_BYTES = 1024 };
 
 typedef struct {
   reader *source;
   TIFF *file;
+  tiff_samples samples;
   bool reads_pixels;
   char complaint[MESSAGE_BYTES];  // The last one.
 } tiff;
+
+static int smaller(uint32_t a, uint32_t b) { return a < b ? a : b; }
 
 static _Noreturn void refuse(const tiff *self, const char *cause) {
   dw_fail("bad_media", "%s is a corrupt, truncated or unsupported TIFF: %s", self->source->key, cause);
@@ -67,13 +71,13 @@ static picture_header tiff_open(tiff *self) {
   if (self->file == NULL) fail(self);
 
   picture_header header = {.format = "tiff"};
-  uint16_t orientation = 0, extra_samples = 0, *kinds;
+  uint16_t orientation = 0;
   TIFFGetField(self->file, TIFFTAG_IMAGEWIDTH, &header.width);
   TIFFGetField(self->file, TIFFTAG_IMAGELENGTH, &header.height);
   TIFFGetField(self->file, TIFFTAG_ORIENTATION, &orientation);
-  TIFFGetField(self->file, TIFFTAG_EXTRASAMPLES, &extra_samples, &kinds);
   header.orientation = orientation_from_tag(orientation);
-  header.has_alpha = extra_samples > 0;
+  self->samples = tiff_samples_of(self->file);
+  header.has_alpha = self->samples.alpha > 0;
   return header;
 }
 
@@ -84,30 +88,6 @@ picture_header tiff_probe(reader *source) {
   return header;
 }
 
-// libtiff would turn inks to RGB without their profile, and Lab with the wrong white and gamma. This keeps both as the
-// colour transform wants them: inks inverted, and the two colours of Lab unsigned.
-static void keep_samples(TIFFRGBAImage *image, uint32_t *to, uint32_t left, uint32_t top, uint32_t width,
-                         uint32_t height, int32_t from_skew, int32_t to_skew, unsigned char *from) {
-  (void)left, (void)top;
-  int step = image->samplesperpixel;
-  for (; height > 0; height--, to += to_skew, from += from_skew * step) {
-    for (uint32_t x = 0; x < width; x++, to++, from += step) {
-      if (image->photometric == PHOTOMETRIC_CIELAB) {
-        memcpy(to, (uint8_t[]){from[0], from[1] ^ 0x80, from[2] ^ 0x80, 255}, RGBA);
-      } else {
-        memcpy(to, (uint8_t[]){~from[0], ~from[1], ~from[2], ~from[3]}, RGBA);
-      }
-    }
-  }
-}
-
-static colour_model model_of(tiff *self, const TIFFRGBAImage *image) {
-  if (image->photometric == PHOTOMETRIC_MINISBLACK || image->photometric == PHOTOMETRIC_MINISWHITE) return GREY_MODEL;
-  if (image->photometric != PHOTOMETRIC_SEPARATED && image->photometric != PHOTOMETRIC_CIELAB) return RGB_MODEL;
-  if (!image->isContig || image->bitspersample != 8) refuse(self, "CMYK and Lab must have 8 bits, and be interleaved");
-  return image->photometric == PHOTOMETRIC_CIELAB ? LAB_MODEL : CMYK_MODEL;
-}
-
 // A raw file from a camera is a TIFF whose first page is a small preview, which must not pass for the photograph.
 static void require_full_picture(tiff *self) {
   uint32_t kind = 0;
@@ -115,40 +95,87 @@ static void require_full_picture(tiff *self) {
   if (kind & FILETYPE_REDUCEDIMAGE) refuse(self, "its first page is only a preview, as in a camera's raw file");
 }
 
+// Luma and chroma may be subsampled, which libtiff's own reader undoes. It also says why it refuses any other kind.
+static void push_with_libtiff(tiff *self, picture *band, int height, decoding *decoding) {
+  TIFFRGBAImage image;
+  if (!TIFFRGBAImageBegin(&image, self->file, true, self->complaint)) fail(self);
+  image.req_orientation = image.orientation;
+  self->reads_pixels = true;
+  for (int top = 0; top < height; top += band->height) {
+    int rows = smaller(band->height, height - top);
+    image.row_offset = top;
+    if (!TIFFRGBAImageGet(&image, (uint32_t *)band->pixels, band->width, rows)) fail(self);
+    for (int y = 0; y < rows; y++) decoding_push(decoding, 0, picture_row(band, y));
+  }
+  TIFFRGBAImageEnd(&image);
+}
+
+// Decodes one plane of the strip or the tile that holds this pixel.
+static void read_block(tiff *self, int left, int top, int plane, uint8_t *to, tmsize_t needed) {
+  TIFF *file = self->file;
+  tmsize_t read = TIFFIsTiled(file) ? TIFFReadTile(file, to, left, top, 0, plane)
+                                    : TIFFReadEncodedStrip(file, TIFFComputeStrip(file, top, plane), to, -1);
+  if (read < needed) fail(self);
+}
+
+static void push_samples(tiff *self, const colour_transform *colours, picture *band, int height, decoding *decoding) {
+  const tiff_samples *samples = &self->samples;
+  bool is_tiled = TIFFIsTiled(self->file);
+  uint32_t block_width = band->width;
+  if (is_tiled) TIFFGetField(self->file, TIFFTAG_TILEWIDTH, &block_width);
+  tmsize_t stride = is_tiled ? TIFFTileRowSize(self->file) : TIFFScanlineSize(self->file);
+  tmsize_t block_bytes = is_tiled ? TIFFTileSize(self->file) : TIFFStripSize(self->file);
+  if (stride <= 0 || block_bytes <= 0 || block_bytes > MAX_ALLOCATION_BYTES) refuse(self, "its strips or tiles have no usable size");
+  int used = samples->colour_count + (samples->alpha > 0), planes = samples->has_planes ? used : 1;
+  uint8_t *blocks = allocate(planes, block_bytes);
+  self->reads_pixels = true;
+  for (int top = 0; top < height; top += band->height) {
+    int rows = smaller(band->height, height - top);
+    for (int left = 0, width; left < band->width; left += width) {
+      width = smaller(block_width, band->width - left);
+      for (int plane = 0; plane < planes; plane++) {
+        int stored_plane = plane < samples->colour_count ? plane : samples->alpha;
+        read_block(self, left, top, stored_plane, blocks + plane * block_bytes, rows * stride);
+      }
+      for (int y = 0; y < rows; y++) {
+        const uint8_t *stored[MAX_USED_SAMPLES];
+        for (int i = 0; i < used; i++) stored[i] = blocks + i % planes * block_bytes + y * stride;
+        tiff_samples_convert(samples, colours, stored, width, picture_row(band, y) + left * RGBA);
+      }
+    }
+    for (int y = 0; y < rows; y++) decoding_push(decoding, 0, picture_row(band, y));
+  }
+  free(blocks);
+}
+
 void tiff_load(reader *source, decoding *decoding) {
   tiff self = {.source = source};
   picture_header header = tiff_open(&self);
   require_full_picture(&self);
   decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
-  TIFFRGBAImage image;
-  if (!TIFFRGBAImageBegin(&image, self.file, true, self.complaint)) fail(&self);
-  image.req_orientation = image.orientation;
+  const char *flaw = tiff_samples_flaw(&self.samples, self.file);
+  if (flaw != NULL) refuse(&self, flaw);
   // Planes may lie far apart in the file, and each strip needs all of them.
-  if (!image.isContig) reader_widen(source, MAX_HELD_BYTES);
+  if (self.samples.has_planes) reader_widen(source, MAX_HELD_BYTES);
 
-  colour_model model = model_of(&self, &image);
-  if (model == CMYK_MODEL || model == LAB_MODEL) image.put.contig = keep_samples;
   uint32_t profile_bytes = 0;
   uint8_t *profile = NULL;
   TIFFGetField(self.file, TIFFTAG_ICCPROFILE, &profile_bytes, &profile);
-  decoding_set_colours(decoding, colour_transform_from_profile(profile, profile_bytes, model));
-  // libtiff premultiplies colours, but not greys.
-  bool must_premultiply = model == GREY_MODEL && image.isContig && image.alpha == EXTRASAMPLE_UNASSALPHA;
+  colour_transform *colours = colour_transform_from_profile(profile, profile_bytes, self.samples.model);
+  bool is_ours = self.samples.colour_count > 0, is_early = is_ours && tiff_samples_convert_early(&self.samples, colours);
+  if (!is_early) decoding_set_colours(decoding, colours);
 
   uint32_t rows = 0;
   TIFFGetFieldDefaulted(self.file, TIFFIsTiled(self.file) ? TIFFTAG_TILELENGTH : TIFFTAG_ROWSPERSTRIP, &rows);
   picture band = picture_new(header.width, rows == 0 || rows > header.height ? header.height : rows, RGBA);
   decoding_expect_rows(decoding, RGBA, whole_grid(header.width, header.height));
-  self.reads_pixels = true;
-  for (int top = 0; top < (int)header.height; top += band.height) {
-    int count = (int)header.height - top < band.height ? (int)header.height - top : band.height;
-    image.row_offset = top;
-    if (!TIFFRGBAImageGet(&image, (uint32_t *)band.pixels, band.width, count)) fail(&self);
-    if (must_premultiply) premultiply(band.pixels, (size_t)band.width * count);
-    for (int y = 0; y < count; y++) decoding_push(decoding, 0, picture_row(&band, y));
+  if (is_ours) {
+    push_samples(&self, is_early ? colours : NULL, &band, header.height, decoding);
+  } else {
+    push_with_libtiff(&self, &band, header.height, decoding);
   }
+  if (is_early) colour_transform_free(colours);
   picture_free(&band);
-  TIFFRGBAImageEnd(&image);
   TIFFClose(self.file);
   decoding_end_frame(decoding, 0);
 }

@@ -4,6 +4,7 @@
 
 #include "io/bytes.h"
 #include "picture/decoding.h"
+#include "picture/exif.h"
 
 // libwebp's own parser of chunks wants the whole file in memory, so we walk them here:
 //
@@ -18,6 +19,9 @@ enum { MAX_EXIF_BYTES = 4096, MAX_PROFILE_BYTES = 4 << 20, FEATURES_BYTES = 32 }
 // libwebp shrinks by averaging, which aliases a little. So it stops short, and our filter finishes.
 enum { OVERSAMPLING = 3 };
 
+// Its arithmetic overflows on a plane that is one sample wide. A strip this narrow is cheap to hold as it is.
+enum { LEAST_SHRUNK_SIDE = 8 };
+
 static void check(const reader *source, VP8StatusCode status) {
   if (status == VP8_STATUS_OUT_OF_MEMORY) dw_fail("memory_limit", "%s needs too much memory", source->key);
   if (status == VP8_STATUS_NOT_ENOUGH_DATA) reader_fail_truncated(source);
@@ -29,7 +33,7 @@ static void check(const reader *source, VP8StatusCode status) {
 static void read_chunk(reader *source, const uint8_t *name, uint32_t size, picture_header *header, buffer *profile) {
   uint8_t data[MAX_EXIF_BYTES];
   if (memcmp(name, "EXIF", 4) == 0) {
-    header->orientation = orientation_from_exif(data, reader_read(source, data, fmin(size, sizeof data)));
+    header->orientation = exif_read(data, reader_read(source, data, fmin(size, sizeof data))).orientation;
   } else if (memcmp(name, "ANIM", 4) == 0) {
     reader_read_exactly(source, data, 6);
     header->plays = little16(data + 4);
@@ -92,10 +96,13 @@ static void load_still(reader *source, decoding *decoding, bool has_alpha) {
   WebPInitDecoderConfig(&config);
   WebPDecoderOptions *options = &config.options;
   demand wanted = decoding_demand(decoding, 0);
+  // Each row of alpha may be predicted from the one above, and libwebp skips the rows that it is told to cut off.
+  if (has_alpha) wanted.y.start = 0;
   shrink_axis(wanted.x, wanted.x_scale, &options->crop_left, &options->crop_width, &options->scaled_width);
   shrink_axis(wanted.y, wanted.y_scale, &options->crop_top, &options->crop_height, &options->scaled_height);
   options->use_cropping = true;
-  options->use_scaling = options->scaled_width < options->crop_width || options->scaled_height < options->crop_height;
+  options->use_scaling = fmin(options->crop_width, options->crop_height) >= LEAST_SHRUNK_SIDE &&
+                         (options->scaled_width < options->crop_width || options->scaled_height < options->crop_height);
   config.output.colorspace = has_alpha ? MODE_rgbA : MODE_RGB;
   stream_through_decoder(source, &config);
 

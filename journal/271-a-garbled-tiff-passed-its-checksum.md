@@ -1,0 +1,21 @@
+# 271. A garbled TIFF succeeded although its checksum was wrong
+
+## How it showed
+
+Half of the Deflate TIFFs in which 16 bytes were garbled gave a wrong picture.
+
+## Cause
+
+libtiff stops inflating once a strip is full. If damage has made the strip longer, it never reaches the checksum.
+
+## Fix
+
+The recipe makes it inflate the rest.
+
+## Test
+
+`UnusualPicturesTest.aTiffThatFailsItsChecksumFails`. It fails with the old modules. The first reproduction now gives 0 of 20, and 200 more garbled files all failed.
+
+## Cost
+
+The native build links Debian's libtiff, and lacks this edit like the others for damage.

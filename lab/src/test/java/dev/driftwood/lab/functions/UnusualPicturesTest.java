@@ -1,0 +1,180 @@
+package dev.driftwood.lab.functions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.testing.ExpectedToFail;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A picture that is rare or damaged comes out right, or else fails. One that is only rare does not fail. */
+class UnusualPicturesTest {
+    private static final String PROFILES = "/usr/share/color/icc";
+    private static final double SAME_DB = 38;
+
+    private static Workbench bench;
+
+    @BeforeAll
+    static void makePictures(@TempDir Path folder) {
+        bench = new Workbench(folder);
+        Photos.writeForViewing(bench.file("landscape.jpg"), 1, 384);
+        bench.shell("convert landscape.jpg -fill '#50b050' -draw 'rectangle 20,20 250,110' -blur 0x1 -strip photo.ppm");
+        bench.shell("convert photo.ppm \\( -size 256x384 gradient: -rotate 90 \\) -alpha off -compose CopyOpacity"
+                + " -composite -depth 8 PNG32:clear.png");
+        bench.ffmpeg("-i photo.ppm -vf noise=alls=20 noisy.ppm");
+        bench.shell("convert -size 16x384 gradient:'#404040'-black -rotate 90 -depth 16 PNG48:dark.png;"
+                + " convert dark.png -colorspace RGB -set colorspace sRGB -strip PNG48:linear.png");
+    }
+
+    private static Workbench.Ran attempt(String source, String options) {
+        return bench.run("thumbnail", "'source': 'b/" + source + "', 'output': 'b/out.png', " + options);
+    }
+
+    private static Pixels thumbnail(String source, String options) {
+        attempt(source, options).result();
+        return onWhite("out.png");
+    }
+
+    private static Pixels onWhite(String source) {
+        bench.shell("convert " + source + " -background white -flatten -type TrueColor -depth 8 shown.ppm");
+        return Pixels.fromPpm(bench.read("shown.ppm"));
+    }
+
+    /** As an interrupted copy into a file that had its full size already. There are enough zeros for any code. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-optimize", "-progressive", "-rgb", "-arithmetic"})
+    void aJpegWhoseTailIsZerosFails(String options) {
+        bench.shell("cjpeg -quality 95 " + options + " noisy.ppm >whole");
+        bench.derive("whole", "start", Forgery::firstHalf);
+        for (String end : List.of("true", "tail -c 2 whole")) {
+            bench.shell("(cat start; head -c 200000 /dev/zero; " + end + ") >zeroed");
+            for (int side : List.of(20, 384)) {
+                attempt("zeroed", "'max_side': " + side).assertFailedWithoutWriting("bad_media", "b/zeroed");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-rgb", "-rgb -progressive", "-arithmetic", "-arithmetic -restart 100"})
+    void aJpegThatIsCutShortFailsWithOrWithoutAnEndMarker(String options) {
+        bench.shell("cjpeg -quality 95 " + options + " noisy.ppm >whole");
+        bench.derive("whole", "cut", Forgery::firstHalf);
+        bench.shell("(cat cut; tail -c 2 whole) >ended");
+        for (String source : List.of("cut", "ended")) {
+            attempt(source, "'max_side': 384").assertFailedWithoutWriting("bad_media", "b/" + source);
+        }
+    }
+
+    /** The flat pictures end in zeros of their own, which must not be taken for damage. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cjpeg -progressive noisy.ppm",
+                "cjpeg -rgb noisy.ppm",
+                "cjpeg -rgb -progressive -restart 1 noisy.ppm",
+                "cjpeg -arithmetic noisy.ppm",
+                "convert noisy.ppm -colorspace CMYK jpg:-",
+                "convert -size 900x600 gradient:red-blue -depth 8 ppm:- | cjpeg -arithmetic -progressive",
+                "convert -size 900x600 xc:gray -depth 8 ppm:- | cjpeg -arithmetic -progressive"
+            })
+    void harmlessDamageChangesNothingInAnyKindOfJpeg(String encode) {
+        bench.shell(encode + " >whole; head -c -2 whole >unended;"
+                + " (cat unended; head -c 100 /dev/zero; tail -c 2 whole) >filled");
+        Pixels whole = thumbnail("whole", "'max_side': 20");
+        for (String source : List.of("unended", "filled")) {
+            assertThat(thumbnail(source, "'max_side': 20").likenessDb(whole)).isInfinite();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Long filler that is not zeros gets some JPEGs refused", with = "extraneous bytes")
+    void longFillerOfTextChangesNothingInAJpegOfRgb() {
+        bench.shell("cjpeg -rgb noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
+        assertThat(thumbnail("filled", "'max_side': 20").likenessDb(thumbnail("whole", "'max_side': 20")))
+                .isInfinite();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-ColorSpace#=65535 -InteropIndex#=R03, true", "-ColorSpace#=2, true", "-ColorSpace#=65535, false"})
+    void adobeRgbThatOnlyExifNamesBecomesSrgb(String tags, boolean isNamed) {
+        bench.shell("convert photo.ppm -profile %1$s/colord/sRGB.icc -profile %1$s/colord/AdobeRGB1998.icc wide.ppm;"
+                        .formatted(PROFILES)
+                + " cjpeg -quality 99 -sample 1x1 wide.ppm >camera.jpg; exiftool -q -overwrite_original " + tags
+                + " camera.jpg");
+        assertThat(onWhite("wide.ppm").likenessDb(onWhite("photo.ppm"))).isLessThan(30);
+        assertThat(thumbnail("camera.jpg", "'max_side': 384").likenessDb(onWhite(isNamed ? "photo.ppm" : "wide.ppm")))
+                .isGreaterThan(SAME_DB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'fit': 'cover'", "'crop': [0, 0.25, 0, 0]"})
+    void aWebpWithSoftTransparencyKeepsItWhenItsTopIsCutOff(String cut) {
+        bench.shell("convert -size 600x900 xc:'#c03020' \\( -size 600x900 xc:white -fill black"
+                + " -draw 'polygon 600,0 600,900 200,900' -blur 0x20 \\) -alpha off -compose CopyOpacity -composite"
+                + " PNG32:soft.png; cwebp -quiet soft.png -o soft.webp");
+        assertThat(bench.shell("webpinfo -bitstream_info soft.webp")).contains("Horizontal");
+        thumbnail("soft.webp", "'max_side': 200, " + cut)
+                .assertLooksLike(thumbnail("soft.png", "'max_side': 200, " + cut));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aVeryNarrowWebpKeepsItsColour(int width) {
+        bench.shell("convert -size " + width + "x100 xc:'#c03020' thin.png; cwebp -quiet thin.png -o thin.webp");
+        thumbnail("thin.webp", "'max_side': 17").assertLooksLike(onWhite("-size 1x17 xc:'#c03020'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "clear.png -colorspace CMYK -depth 8",
+                "clear.png -colorspace CMYK -depth 8 -interlace Plane",
+                "clear.png -colorspace Gray -depth 16 -endian MSB",
+                "clear.png -colors 200 -type PaletteAlpha",
+                "clear.png -depth 12 -compress None -define tiff:tile-geometry=112x112",
+                "photo.ppm -depth 10 -compress None",
+                "photo.ppm -colorspace Gray -depth 14 -compress None",
+                "photo.ppm -depth 4 -type TrueColor -compress None"
+            })
+    void aTiffOfAnyDepthKeepsItsColoursAndItsTransparency(String made) {
+        bench.shell("convert " + made + " rare.tif");
+        assertThat(thumbnail("rare.tif", "'max_side': 384").likenessDb(onWhite("rare.tif -colorspace sRGB")))
+                .isGreaterThan(SAME_DB);
+    }
+
+    @Test
+    void aTiffThatFailsItsChecksumFails() {
+        bench.shell("convert photo.ppm -compress Zip whole.tif");
+        var chance = new Random(1);
+        for (int percent = 10; percent < 80; percent += 5) {
+            var noise = new byte[16];
+            chance.nextBytes(noise);
+            byte[] file = bench.read("whole.tif");
+            bench.write("garbled", ByteBuffer.wrap(file).put(file.length * percent / 100, noise).array());
+            attempt("garbled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/garbled");
+        }
+    }
+
+    /** In linear light, sRGB's darkest 65 levels lie within the first 14 of 256. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            deep.avif | avifenc -s 9 --min 0 --max 0 -d 12 -y 444 --cicp 1/8/6 linear.png deep.avif
+            deep.avif | avifenc -s 9 --min 0 --max 0 -d 12 -y 420 -r limited --cicp 1/8/1 linear.png deep.avif
+            deep.png  | convert linear.png -profile %s/ghostscript/scrgb.icc PNG48:deep.png
+            deep.tif  | convert linear.png -profile %s/ghostscript/scrgb.icc -type TrueColor deep.tif
+            """)
+    void aDeepPictureKeepsItsShadows(String source, String command) {
+        bench.shell(command.formatted(PROFILES));
+        Pixels shown = thumbnail(source, "'max_side': 384");
+        assertThat(shown.samples().distinct().count()).isGreaterThan(60);
+        assertThat(shown.likenessDb(onWhite("dark.png"))).isGreaterThan(45);
+    }
+}
