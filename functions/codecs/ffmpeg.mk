@@ -5,7 +5,7 @@ include toolchain.mk
 DEMUXERS := mov matroska ogg mp3 aac flac wav
 PARSERS := mpegaudio flac vorbis opus $(filter-out $(WITHOUT),aac)
 DECODERS := $(filter-out $(WITHOUT),h264 hevc vp8 vp9 libdav1d aac mp3float vorbis opus flac alac) \
-  $(addprefix pcm_,u8 s16le s16be s24le s24be s32le s32be f32le f32be f64le alaw mulaw)
+  $(addprefix pcm_,u8 s8 alaw mulaw $(foreach kind,s16 u16 s24 u24 s32 u32 s64 f32 f64,$(kind)le $(kind)be))
 
 # Later versions of FFmpeg keep HEVC in a folder of its own.
 hevc = $(wildcard libavcodec/hevc$1.c libavcodec/hevc_$1.c libavcodec/hevc/$1.c libavcodec/hevc/hevc$1.c)

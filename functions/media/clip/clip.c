@@ -22,11 +22,12 @@ enum { H264_PROFILE_AT = 1, H264_HIGH_444_PROFILE = 244 };
 struct clip {
   container file;
   timeline timeline;
-  excerpt excerpt;
+  excerpt *excerpt;  // The one that is being decoded. Each has a decoder of its own.
   int64_t at_ms;
   AVCodecContext *decoder;
   int x264_build;
-  int packets_sent, frames_given;
+  int packets_sent, frames_taken;  // Of this excerpt.
+  int frames_given;
   int top_layer;      // The highest temporal layer in the excerpt.
   int width, height;  // Of the first picture given, before it was turned upright.
 };
@@ -97,11 +98,12 @@ static int reordering_depth(const excerpt *excerpt) {
 
 static void start_decoding(clip *self) {
   const AVCodecParameters *track = self->file.track->codecpar;
-  const excerpt *excerpt = &self->excerpt;
+  const excerpt *excerpt = self->excerpt;
   if ((int64_t)track->width * track->height * excerpt->packet_count > MAX_DECODED_PIXELS) {
     dw_fail("too_large", "%s is too large: this needs %d frames of %d x %d from the keyframe before it. Ask for "
             "\"keyframe\": true", self->file.source.key, excerpt->packet_count, track->width, track->height);
   }
+  self->packets_sent = self->frames_taken = self->top_layer = 0;
   for (int i = 0; i < excerpt->packet_count; i++) {
     self->top_layer = FFMAX(self->top_layer, temporal_layer(self, excerpt->packets[i]));
   }
@@ -116,7 +118,7 @@ static void start_decoding(clip *self) {
 
 static bool is_wanted(const excerpt *excerpt, const AVPacket *packet) {
   for (int i = 0; i < excerpt->wanted_count; i++) {
-    if (excerpt->wanted[i] == packet->pts) return true;
+    if (excerpt->wanted[i].pts == packet->pts) return true;
   }
   return false;
 }
@@ -143,7 +145,7 @@ static void check_decoder(const clip *self, int status) {
 
 // Gives the decoder the next packet, or tells it that there are no more.
 static void feed_decoder(clip *self, const framing *framing) {
-  excerpt *excerpt = &self->excerpt;
+  excerpt *excerpt = self->excerpt;
   AVPacket *packet = self->packets_sent < excerpt->packet_count ? excerpt->packets[self->packets_sent++] : NULL;
   enum AVCodecID codec = self->decoder->codec_id;
   if (packet != NULL && (codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC)) {
@@ -153,6 +155,8 @@ static void feed_decoder(clip *self, const framing *framing) {
       self->decoder->skip_loop_filter = AVDISCARD_ALL;
     }
   }
+  // Frames that an edit list hides must come out too, so that we see whether they are damaged.
+  if (packet != NULL) packet->flags &= ~AV_PKT_FLAG_DISCARD;
   check_decoder(self, avcodec_send_packet(self->decoder, packet));
   if (packet != NULL) av_packet_unref(packet);
 }
@@ -169,6 +173,9 @@ static AVFrame *decode_until(clip *self, int64_t time, const framing *framing) {
     check_decoder(self, status);
     // FFmpeg paints over damage. That would be a wrong answer.
     if (frame->decode_error_flags != 0) container_fail_corrupt(&self->file, "a frame is damaged");
+    // H.264's decoder withholds frames until it reaches one that needs nothing from before the keyframe. All that are
+    // shown later are then sound too, but it forgets that when it gives up its last ones.
+    self->decoder->flags2 |= AV_CODEC_FLAG2_SHOW_ALL;
     if (frame->pts == time) return frame;
   }
 }
@@ -190,29 +197,37 @@ static resizing plan_for(clip *self, AVFrame *frame, orientation orientation, co
 }
 
 bool clip_next(clip *self, const framing *framing, clip_frame *result) {
-  const excerpt *excerpt = &self->excerpt;
-  int index = self->frames_given;
-  if (index == excerpt->wanted_count) return false;
+  if (self->frames_taken == self->excerpt->wanted_count) {
+    if (self->excerpt->next == NULL) return false;
+    self->excerpt = excerpt_free(self->excerpt);
+    avcodec_free_context(&self->decoder);
+  }
   if (self->decoder == NULL) start_decoding(self);
 
-  AVFrame *frame = decode_until(self, excerpt->wanted[index], framing);
+  const excerpt *excerpt = self->excerpt;
+  const wanted_frame *wanted = &excerpt->wanted[self->frames_taken++];
+  AVFrame *frame = decode_until(self, wanted->pts, framing);
   orientation orientation = track_orientation(self->file.track);
   result->picture = frame_to_picture(&self->file, frame, plan_for(self, frame, orientation, framing));
   av_frame_free(&frame);
   picture_turn_upright(&result->picture, orientation);
 
-  bool is_last = ++self->frames_given == excerpt->wanted_count;
-  int64_t until_ms = is_last ? excerpt->end_ms : timeline_milliseconds(&self->timeline, excerpt->wanted[index + 1]);
-  result->at_ms = FFMAX(0, timeline_milliseconds(&self->timeline, excerpt->wanted[index]));
-  result->duration_ms = FFMAX(1, until_ms - (index == 0 ? self->at_ms : result->at_ms));
+  int64_t until_ms = self->frames_taken == excerpt->wanted_count ? excerpt->end_ms : wanted[1].at_ms;
+  result->at_ms = wanted->at_ms;
+  result->duration_ms = FFMAX(1, until_ms - (self->frames_given == 0 ? self->at_ms : result->at_ms));
+  self->frames_given++;
   return true;
 }
 
-int clip_frame_count(const clip *self) { return self->excerpt.wanted_count; }
+int clip_frame_count(const clip *self) {
+  int count = self->frames_given - self->frames_taken;
+  for (const excerpt *excerpt = self->excerpt; excerpt != NULL; excerpt = excerpt->next) count += excerpt->wanted_count;
+  return count;
+}
 
 void clip_close(clip *self) {
   avcodec_free_context(&self->decoder);
-  excerpt_free(&self->excerpt);
+  while (self->excerpt != NULL) self->excerpt = excerpt_free(self->excerpt);
   timeline_close(&self->timeline);
   container_close(&self->file);
   free(self);
@@ -221,9 +236,9 @@ void clip_close(clip *self) {
 clip *clip_open(const char *key, int64_t at_ms, bool from_keyframe, int64_t length_ms, int frames_per_second) {
   clip *self = open_track(key);
   if (from_keyframe) {
-    excerpt keyframe = timeline_read_nearest_keyframe(&self->timeline, at_ms);
-    at_ms = FFMAX(0, timeline_milliseconds(&self->timeline, keyframe.wanted[0]));
-    excerpt_free(&keyframe);
+    excerpt *keyframe = timeline_read_nearest_keyframe(&self->timeline, at_ms);
+    at_ms = keyframe->wanted[0].at_ms;
+    excerpt_free(keyframe);
   }
   self->at_ms = at_ms;
   self->excerpt = timeline_read_excerpt(&self->timeline, (sampling){at_ms, length_ms, frames_per_second});

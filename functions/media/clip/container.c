@@ -10,16 +10,18 @@ enum { MEANINGLESS_PROBE_SCORE = 1 };
 // The same as in codecs/ffmpeg.mk. The native build links a library that has hundreds more.
 static const char DEMUXERS[] = "mov,matroska,ogg,mp3,aac,flac,wav";
 
-static int on_read(void *source, uint8_t *to, int count) {
-  size_t read = reader_read(source, to, count);
+static int on_read(void *context, uint8_t *to, int count) {
+  container *self = context;
+  size_t read = reader_read(&self->source, to, av_clip64(self->stream.end - self->source.position, 0, count));
   return read > 0 ? (int)read : AVERROR_EOF;
 }
 
 static int64_t on_seek(void *context, int64_t offset, int whence) {
-  reader *source = context;
-  if (whence == AVSEEK_SIZE) return source->size;
+  container *self = context;
+  if (whence == AVSEEK_SIZE) return self->stream.end - self->stream.start;
   if (whence != SEEK_SET || offset < 0) return AVERROR(EINVAL);
-  return source->position = offset;
+  self->source.position = av_sat_add64(self->stream.start, offset);
+  return offset;
 }
 
 void container_fail_corrupt(const container *self, const char *cause) {
@@ -42,26 +44,40 @@ static void open_demuxer(container *self, const AVInputFormat *format) {
   self->demuxer->pb = self->input;
   // FFmpeg suspects that PCM in WAV is another codec in disguise, and would spend milliseconds searching it.
   self->demuxer->max_probe_packets = 1;
-  container_check(self, avformat_open_input(&self->demuxer, NULL, format, NULL));
+  AVDictionary *options = NULL;
+  if (self->ignores_edits) container_check(self, av_dict_set(&options, "ignore_editlist", "1", 0));
+  container_check(self, avformat_open_input(&self->demuxer, NULL, format, &options));
+  av_dict_free(&options);
   // These two keep each frame as a packet of its own. The other formats need a parser to find where frames end.
   if (container_is(self, "mov") || container_is(self, "matroska")) self->demuxer->flags |= AVFMT_FLAG_NOPARSE;
+}
+
+// An MP3 of a frame or two is too short for FFmpeg to recognise, but for the encoder's tag. That follows the first
+// frame's header and side information, which has one of three lengths.
+static bool has_encoders_tag(container *self) {
+  static const int OFFSETS[] = {4 + 9, 4 + 17, 4 + 32};
+  bool found = false;
+  for (size_t i = 0; i < FF_ARRAY_ELEMS(OFFSETS); i++) {
+    int64_t at = self->stream.start + OFFSETS[i];
+    found |= reader_sees(&self->source, at, "Xing") || reader_sees(&self->source, at, "Info");
+  }
+  return found && reader_sees(&self->source, self->stream.start, "\xFF");
 }
 
 void container_open(container *self, reader source, const char *expected) {
   *self = (container){.source = source};
   // The function is most likely to move at its first read, and has least to carry before FFmpeg has started.
-  const uint8_t *first;
-  self->source.position = 0;
-  reader_borrow(&self->source, &first, 1);
-  self->source.position = 0;
+  self->stream = without_tags(&self->source);
+  self->source.position = self->stream.start;
 
   av_log_set_level(AV_LOG_QUIET);
-  self->input = avio_alloc_context(av_malloc(DEMUXER_BUFFER_BYTES), DEMUXER_BUFFER_BYTES, false, &self->source, on_read,
-                                   NULL, on_seek);
+  self->input = avio_alloc_context(av_malloc(DEMUXER_BUFFER_BYTES), DEMUXER_BUFFER_BYTES, false, self, on_read, NULL,
+                                   on_seek);
   if (self->input == NULL) container_check(self, AVERROR(ENOMEM));
   const AVInputFormat *format = NULL;
   int score = av_probe_input_buffer2(self->input, &format, "", NULL, 0, 0);
-  if (score <= MEANINGLESS_PROBE_SCORE || av_match_list(format->name, DEMUXERS, ',') <= 0) {
+  if (score <= MEANINGLESS_PROBE_SCORE) format = has_encoders_tag(self) ? av_find_input_format("mp3") : NULL;
+  if (format == NULL || av_match_list(format->name, DEMUXERS, ',') <= 0) {
     dw_fail("bad_media", "%s is corrupt or in an unsupported format: it is not %s", source.key, expected);
   }
   open_demuxer(self, format);
@@ -75,6 +91,11 @@ void container_rewind(container *self) {
   open_demuxer(self, format);
   if (selected >= self->demuxer->nb_streams) container_fail_corrupt(self, "its tracks change");
   container_select(self, self->demuxer->streams[selected]);
+}
+
+void container_ignore_edits(container *self) {
+  self->ignores_edits = true;
+  container_rewind(self);
 }
 
 void container_close(container *self) {
@@ -110,6 +131,10 @@ AVStream *container_find_track(const container *self, enum AVMediaType type, dec
 
 void container_select(container *self, AVStream *track) {
   self->track = track;
+  // In Ogg FLAC only the first packet after the end of a page has a time. FFmpeg's guess for the others may be a page off.
+  if (container_is(self, "ogg") && track->codecpar->codec_id == AV_CODEC_ID_FLAC) {
+    self->demuxer->flags |= AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN;
+  }
   for (unsigned i = 0; i < self->demuxer->nb_streams; i++) {
     if (self->demuxer->streams[i] != track) self->demuxer->streams[i]->discard = AVDISCARD_ALL;
   }
@@ -156,7 +181,7 @@ bool container_seek(container *self, int64_t time) {
 // The MP4 demuxer reports a plain end of file when its index points past that end.
 static bool index_points_past_end(const container *self) {
   const AVIndexEntry *last = avformat_index_get_entry(self->track, avformat_index_get_entries_count(self->track) - 1);
-  return last != NULL && last->pos + last->size > self->source.size;
+  return last != NULL && last->pos + last->size > self->stream.end - self->stream.start;
 }
 
 bool container_read(container *self, AVPacket *packet) {

@@ -5,11 +5,14 @@
 #include <libavcodec/avcodec.h>
 #include <libavformat/avformat.h>
 
+#include "clip/tags.h"
 #include "io/reader.h"
 #include "picture/orientation.h"
 
 typedef struct {
   reader source;
+  byte_range stream;  // The part of the object that the demuxer sees.
+  bool ignores_edits;
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.
@@ -46,6 +49,9 @@ bool container_seek(container *self, int64_t time);
 
 // Goes back to the first packet, by reading the header again. Pointers to tracks are no longer valid afterwards.
 void container_rewind(container *self);
+
+// Rewinds. From then on, the packets of an MP4 or MOV clip are those that it stores, with the times that it stores.
+void container_ignore_edits(container *self);
 
 // Reads the selected track's next packet. False at the end.
 bool container_read(container *self, AVPacket *packet);

@@ -75,7 +75,7 @@ static void describe_raw_stream(clip_info *info, container *file) {
   av_packet_free(&packet);
   if (info->sample_rate <= 0 || samples <= 0) container_fail_corrupt(file, "it holds no sound");
   if (info->duration_ms > 0) return;
-  info->duration_ms = av_rescale(goes_on ? file->source.size - first_byte : bytes, samples * 1000, bytes * info->sample_rate);
+  info->duration_ms = av_rescale(goes_on ? avio_size(file->input) - first_byte : bytes, samples * 1000, bytes * info->sample_rate);
   info->duration_is_estimate = goes_on;
 }
 

@@ -11,7 +11,10 @@ enum { MAX_REORDERED_FRAMES = 16 };
 // An excerpt that is larger could not be decoded within a function's CPU limit, so we fail at once.
 enum { MAX_EXCERPT_PACKETS = 20000, MAX_EXCERPT_BYTES = 128 << 20 };
 
-enum { FIRST_STEP_BACK_MS = 100 };
+enum { FIRST_STEP_BACK_MS = 100, MAX_STEPS_BACK = 24 };
+
+// Frames from before time zero are stored among the first few that follow it.
+enum { TIMELESS_FRAMES_WITHIN_MS = 2000 };
 
 static const AVRational MILLISECOND = {1, 1000};
 
@@ -19,11 +22,31 @@ static int64_t in_track_units(const timeline *self, int64_t ms) {
   return av_rescale_q_rnd(ms, MILLISECOND, self->file->track->time_base, AV_ROUND_DOWN);
 }
 
-static int64_t time_of(const timeline *self, int64_t ms) { return self->start + in_track_units(self, ms); }
-
-int64_t timeline_milliseconds(const timeline *self, int64_t time) {
-  return av_rescale_q_rnd(time - self->start, self->file->track->time_base, MILLISECOND, AV_ROUND_UP);
+static int64_t in_milliseconds(const timeline *self, int64_t length) {
+  return av_rescale_q_rnd(length, self->file->track->time_base, MILLISECOND, AV_ROUND_UP);
 }
+
+static const piece *piece_at(const timeline *self, int64_t ms) {
+  const piece *found = self->edits.pieces, *last = found + self->edits.count - 1;
+  for (int64_t time = in_track_units(self, ms); found < last && found[1].shown_at <= time;) found++;
+  return found;
+}
+
+// The stored time within this piece that is shown nearest to `ms`.
+static int64_t time_of(const timeline *self, const piece *piece, int64_t ms) {
+  return av_clip64(av_sat_add64(piece->from, in_track_units(self, ms) - piece->shown_at), piece->from, piece->to - 1);
+}
+
+// A piece may begin while its first frame is already on screen.
+static int64_t shown_at(const piece *piece, int64_t time) {
+  return av_sat_add64(piece->shown_at, FFMAX(0, av_sat_sub64(time, piece->from)));
+}
+
+static wanted_frame want(const timeline *self, const piece *piece, int64_t pts) {
+  return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts))};
+}
+
+static bool is_cut_up(const timeline *self) { return self->edits.count > 1; }
 
 // An edit list hides frames that are only there for others to refer to.
 static bool is_visible(const AVPacket *packet) { return !(packet->flags & AV_PKT_FLAG_DISCARD); }
@@ -38,7 +61,13 @@ static AVPacket *read_packet(timeline *self) {
     av_packet_free(&packet);
     return NULL;
   }
-  if (packet->pts == AV_NOPTS_VALUE) container_fail_corrupt(self->file, "a frame has no time");
+  if (packet->pts == AV_NOPTS_VALUE) {
+    // A Matroska clip that was trimmed may begin with frames from before the cut, whose times are negative.
+    if (self->latest > in_track_units(self, TIMELESS_FRAMES_WITHIN_MS)) container_fail_corrupt(self->file, "a frame has no time");
+    packet->pts = -1;
+    packet->flags |= AV_PKT_FLAG_DISCARD;
+  }
+  self->latest = packet->pts;
   frame_header header = read_frame_header(self->file->track->codecpar, packet);
   if (header.is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
   if (header.is_hidden) packet->flags |= AV_PKT_FLAG_DISCARD;
@@ -63,32 +92,51 @@ static AVPacket *read_keyframe(timeline *self) {
 }
 
 timeline timeline_open(container *file) {
-  timeline self = {file, .start = file->track->start_time};
-  // Without an edit list, only the first packet tells.
-  if (self.start == AV_NOPTS_VALUE || !container_is(file, "mov")) {
+  timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
+  if (is_cut_up(&self)) {
+    const piece *last = &self.edits.pieces[self.edits.count - 1];
+    if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
+    self.declared_ms = FFMAX(self.declared_ms, in_milliseconds(&self, shown_at(last, last->to)));
+    container_ignore_edits(file);
+  }
+  // Unless the demuxer follows an edit list, only the first packet tells.
+  if (self.start == AV_NOPTS_VALUE || !container_is(file, "mov") || is_cut_up(&self)) {
     AVPacket *first = read_keyframe(&self);
     if (first == NULL) container_fail_corrupt(file, "it has no keyframe");
-    self.start = first->pts;
+    self.start = is_visible(first) || container_is(file, "mov") ? first->pts : FFMAX(0, first->pts);
     av_packet_free(&first);
+  }
+  if (!is_cut_up(&self)) {
+    free(self.edits.pieces);
+    self.edits = (edit_list){allocate(1, sizeof(piece)), 1};
+    *self.edits.pieces = (piece){0, FFMIN(self.start, INT64_MAX - 1), INT64_MAX};
   }
   return self;
 }
 
-void timeline_close(timeline *self) { buffer_free(&self->parameters); }
+void timeline_close(timeline *self) {
+  free(self->edits.pieces);
+  buffer_free(&self->parameters);
+}
 
 static void keep_packets(excerpt *self, int count) {
   while (self->packet_count > count) av_packet_free(&self->packets[--self->packet_count]);
 }
 
-void excerpt_free(excerpt *self) {
+excerpt *excerpt_free(excerpt *self) {
+  excerpt *next = self->next;
   keep_packets(self, 0);
   free(self->packets);
   free(self->wanted);
+  free(self);
+  return next;
 }
 
-static excerpt excerpt_new(int most_packets, int most_wanted) {
-  return (excerpt){.packets = allocate(most_packets, sizeof(AVPacket *)),
-                   .wanted = allocate(most_wanted, sizeof(int64_t))};
+static excerpt *excerpt_new(int most_packets, int most_wanted) {
+  excerpt *self = dw_alloc(sizeof *self);
+  self->packets = allocate(most_packets, sizeof(AVPacket *));
+  self->wanted = allocate(most_wanted, sizeof(wanted_frame));
+  return self;
 }
 
 // The index of the packet whose frame is on screen at `time`, or -1 if all of them appear later.
@@ -106,7 +154,6 @@ static int on_screen_at(const excerpt *excerpt, int64_t time) {
 // Reads, from where the demuxer is, every frame that appears up to `last`, but keeps none from before the last keyframe
 // at or before `first`. Returns false if the track ended before any later frame.
 static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
-  bool has_decoding_times = container_is(self->file, "mov");
   enum AVCodecID codec = self->file->track->codecpar->codec_id;
   int most_later = codec == AV_CODEC_ID_H264 || codec == AV_CODEC_ID_HEVC ? MAX_REORDERED_FRAMES : 0, later = 0;
   int64_t bytes = 0;
@@ -118,7 +165,7 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
       bytes = 0;
     }
     // What follows the keyframe but is shown before it may refer to frames that we have not read.
-    if (excerpt->packet_count > 0 && packet->pts < excerpt->packets[0]->pts && visible) {
+    if (excerpt->packet_count > 0 && packet->pts < excerpt->packets[0]->pts) {
       av_packet_free(&packet);
       continue;
     }
@@ -129,28 +176,35 @@ static bool read_through(timeline *self, excerpt *excerpt, int64_t first, int64_
     excerpt->packets[excerpt->packet_count++] = packet;
     if (!visible) continue;
     if (packet->pts == first && first == last) return true;
-    // No frame is shown before it is decoded.
-    if (packet->pts > last && (++later > most_later || (has_decoding_times && packet->dts > last))) return true;
+    if (packet->pts > last && ++later > most_later) return true;
   }
   return later > 0;
 }
 
-// A demuxer may land too late: its index is in the order of decoding, and knows nothing of edit lists.
+// A demuxer may land too late: its index is in the order of decoding, and knows nothing of edit lists. So callers step
+// further back each time, and in the end read from the start. Returns false once there is nowhere left to go.
+static bool step_back(timeline *self, int64_t time, int step) {
+  self->latest = 0;
+  if (step == 0) return container_seek(self->file, FFMAX(time, self->start));
+  int64_t from = av_sat_sub64(time, in_track_units(self, (int64_t)FIRST_STEP_BACK_MS << (step - 1)));
+  if (from > self->start && step < MAX_STEPS_BACK) return container_seek(self->file, from);
+  container_rewind(self->file);
+  return false;
+}
+
 static bool seek_and_read_through(timeline *self, excerpt *excerpt, int64_t first, int64_t last) {
-  for (int64_t back_ms = 0;; back_ms = FFMAX(2 * back_ms, FIRST_STEP_BACK_MS)) {
-    int64_t from = first - in_track_units(self, back_ms);
-    container_seek(self->file, FFMAX(from, self->start));
-    bool goes_on = read_through(self, excerpt, first, last);
-    if (on_screen_at(excerpt, first) >= 0 || from <= self->start) return goes_on;
+  for (int step = 0;; step++) {
+    bool may_be_late = step_back(self, first, step), goes_on = read_through(self, excerpt, first, last);
+    if (!may_be_late || on_screen_at(excerpt, first) >= 0) return goes_on;
   }
 }
 
-// For an excerpt that reaches the end of its track. The last frame stays on screen for as long as the sound goes on.
+// For an excerpt that reaches the end of its clip. The last frame stays on screen for as long as the sound goes on.
 static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t at_ms) {
-  int64_t end_ms = container_declared_ms(self->file);
-  for (int i = 0; i < excerpt->packet_count; i++) {
+  int64_t end_ms = self->declared_ms;
+  for (int i = 0; i < excerpt->packet_count && !is_cut_up(self); i++) {
     const AVPacket *packet = excerpt->packets[i];
-    if (is_visible(packet)) end_ms = FFMAX(end_ms, timeline_milliseconds(self, packet->pts + packet->duration));
+    if (is_visible(packet)) end_ms = FFMAX(end_ms, in_milliseconds(self, packet->pts + packet->duration - self->start));
   }
   if (at_ms > end_ms) {
     dw_fail("bad_arguments", "the argument \"at_ms\" is past the end of %s, which lasts %lld ms", self->file->source.key,
@@ -159,7 +213,7 @@ static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t
   return end_ms;
 }
 
-// An edit list may begin a little before its first frame does.
+// An edit list may begin a little before the track's first frame does.
 static int64_t earliest_frame(const timeline *self, const excerpt *excerpt) {
   int64_t earliest = INT64_MAX;
   for (int i = 0; i < excerpt->packet_count; i++) {
@@ -169,65 +223,103 @@ static int64_t earliest_frame(const timeline *self, const excerpt *excerpt) {
   return earliest;
 }
 
-excerpt timeline_read_excerpt(timeline *self, sampling sampling) {
-  int looks = FFMAX(1, (sampling.length_ms * sampling.per_second + 999) / 1000);
-  int64_t moments[looks];
-  for (int i = 0; i < looks; i++) {
-    moments[i] = time_of(self, sampling.at_ms + (i * 1000 + sampling.per_second - 1) / sampling.per_second);
-  }
-  excerpt result = excerpt_new(MAX_EXCERPT_PACKETS, looks);
-  result.end_ms = sampling.at_ms + sampling.length_ms;
-  if (!seek_and_read_through(self, &result, moments[0], moments[looks - 1])) {
-    result.end_ms = FFMIN(result.end_ms, find_end_ms(self, &result, sampling.at_ms));
-  }
+static int64_t moment_ms(sampling sampling, int look) {
+  return sampling.at_ms + (look * 1000 + sampling.per_second - 1) / sampling.per_second;
+}
 
-  int64_t earliest = earliest_frame(self, &result);
+// For the looks from `first` to just before `end`, which all fall within one piece.
+static excerpt *read_piece(timeline *self, sampling sampling, int first, int end) {
+  const piece *piece = piece_at(self, moment_ms(sampling, first));
+  excerpt *result = excerpt_new(MAX_EXCERPT_PACKETS, end - first);
+  result->end_ms = sampling.at_ms + sampling.length_ms;
+  bool goes_on = seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)),
+                                       time_of(self, piece, moment_ms(sampling, end - 1)));
+  if (!goes_on || is_cut_up(self)) result->end_ms = FFMIN(result->end_ms, find_end_ms(self, result, sampling.at_ms));
+
+  int64_t earliest = earliest_frame(self, result);
   int needed = 0;
-  for (int i = 0; i < looks && (i == 0 || moments[i] < time_of(self, result.end_ms)); i++) {
-    int index = on_screen_at(&result, FFMAX(moments[i], earliest));
-    int64_t appears = result.packets[index]->pts;
-    if (i == 0 || appears != result.wanted[result.wanted_count - 1]) result.wanted[result.wanted_count++] = appears;
+  for (int i = first; i < end && (i == first || moment_ms(sampling, i) < result->end_ms); i++) {
+    int index = on_screen_at(result, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
+    int64_t pts = result->packets[index]->pts;
+    if (i == first || pts != result->wanted[result->wanted_count - 1].pts) {
+      result->wanted[result->wanted_count++] = want(self, piece, pts);
+    }
     needed = FFMAX(needed, index + 1);
   }
-  keep_packets(&result, needed);
+  keep_packets(result, needed);
+  result->packets = realloc(result->packets, needed * sizeof *result->packets) ?: result->packets;
   return result;
 }
 
-// Reads the keyframe that the demuxer is at, and keeps it if it is nearer to `time` than the best so far.
-static int64_t consider_keyframe(timeline *self, int64_t time, AVPacket **best) {
-  AVPacket *packet = read_keyframe(self);
-  int64_t appears = packet == NULL ? INT64_MAX : packet->pts;
-  if (packet != NULL && is_visible(packet)) {
-    int64_t nearer_by = *best == NULL ? 1 : llabs((*best)->pts - time) - llabs(appears - time);
-    if (nearer_by > 0 || (nearer_by == 0 && appears < time)) FFSWAP(AVPacket *, *best, packet);
+excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
+  int looks = FFMAX(1, (sampling.length_ms * sampling.per_second + 999) / 1000);
+  excerpt *result = NULL, *last = NULL;
+  for (int first = 0, end = 1; first < looks; first = end++) {
+    const piece *piece = piece_at(self, moment_ms(sampling, first));
+    while (end < looks && piece_at(self, moment_ms(sampling, end)) == piece) end++;
+    excerpt *added = read_piece(self, sampling, first, end);
+    if (last == NULL) {
+      result = added;
+    } else {
+      last->next = added;
+      last->end_ms = added->wanted[0].at_ms;
+    }
+    last = added;
   }
-  av_packet_free(&packet);
-  return appears;
+  return result;
 }
 
-excerpt timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
-  if (at_ms > container_declared_ms(self->file)) {
-    // It is past the end, unless the header does not know where that is. Only the packets can tell.
-    excerpt exact = timeline_read_excerpt(self, (sampling){at_ms, .per_second = 1});
-    excerpt_free(&exact);
+typedef struct {
+  int64_t target;  // From the clip's first frame.
+  AVPacket *packet;
+  const piece *piece;
+  int64_t distance;
+} keyframe_search;
+
+// Reads the keyframe that the demuxer is at, and keeps it if the piece shows it nearer than the best so far.
+static int64_t consider_keyframe(timeline *self, const piece *piece, keyframe_search *best) {
+  AVPacket *packet = read_keyframe(self);
+  int64_t pts = packet == NULL ? INT64_MAX : packet->pts;
+  if (packet != NULL && is_visible(packet) && pts < piece->to && (pts >= piece->from || !is_cut_up(self))) {
+    int64_t later_by = shown_at(piece, pts) - best->target;
+    if (llabs(later_by) < best->distance || (llabs(later_by) == best->distance && later_by < 0)) {
+      FFSWAP(AVPacket *, best->packet, packet);
+      best->piece = piece;
+      best->distance = llabs(later_by);
+    }
   }
-  int64_t time = time_of(self, at_ms), found;
-  AVPacket *nearest = NULL;
-  for (int64_t back_ms = 0;; back_ms = FFMAX(2 * back_ms, FIRST_STEP_BACK_MS)) {
-    int64_t from = time - in_track_units(self, back_ms);
-    container_seek(self->file, FFMAX(from, self->start));
-    if ((found = consider_keyframe(self, time, &nearest)) <= time || from <= self->start) break;
+  av_packet_free(&packet);
+  return pts;
+}
+
+static void search_piece(timeline *self, const piece *piece, int64_t at_ms, keyframe_search *best) {
+  int64_t time = time_of(self, piece, at_ms), found = INT64_MAX;
+  if (llabs(shown_at(piece, time) - best->target) > best->distance) return;
+  for (int step = 0, may_be_late = true; may_be_late && found > time; step++) {
+    may_be_late = step_back(self, time, step);
+    found = consider_keyframe(self, piece, best);
   }
   // Without flags, this seeks forwards. It fails if no keyframe follows.
   if (found != time && av_seek_frame(self->file->demuxer, self->file->track->index, time, 0) >= 0) {
-    consider_keyframe(self, time, &nearest);
+    consider_keyframe(self, piece, best);
+  }
+}
+
+excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms) {
+  // It is past the end, unless the header does not know where that is. Only the packets can tell.
+  if (at_ms > self->declared_ms) excerpt_free(timeline_read_excerpt(self, (sampling){at_ms, .per_second = 1}));
+  keyframe_search best = {in_track_units(self, at_ms), .distance = INT64_MAX};
+  const piece *pieces = self->edits.pieces;
+  for (int own = piece_at(self, at_ms) - pieces, away = 0; away < self->edits.count; away++) {
+    if (own - away >= 0) search_piece(self, &pieces[own - away], at_ms, &best);
+    if (away > 0 && own + away < self->edits.count) search_piece(self, &pieces[own + away], at_ms, &best);
   }
   // A clip that was trimmed may show none of its keyframes. Its first frame is the nearest thing to one.
-  if (nearest == NULL) return timeline_read_excerpt(self, (sampling){.per_second = 1});
+  if (best.packet == NULL) return timeline_read_excerpt(self, (sampling){.per_second = 1});
 
-  excerpt result = excerpt_new(1, 1);
-  result.packets[result.packet_count++] = nearest;
-  result.wanted[result.wanted_count++] = nearest->pts;
-  result.end_ms = timeline_milliseconds(self, nearest->pts);
+  excerpt *result = excerpt_new(1, 1);
+  result->packets[result->packet_count++] = best.packet;
+  result->wanted[result->wanted_count++] = want(self, best.piece, best.packet->pts);
+  result->end_ms = result->wanted[0].at_ms;
   return result;
 }

@@ -4,13 +4,16 @@
 // Times in milliseconds count from the clip's first frame. All others are in the video track's own unit.
 #pragma once
 
-#include "clip/container.h"
+#include "clip/edit_list.h"
 #include "io/memory.h"
 
 typedef struct {
   container *file;
-  int64_t start;      // When the first frame is shown.
-  buffer parameters;  // The codec's latest parameters, if they have changed since the header.
+  edit_list edits;      // A clip that was not cut up is one piece without an end.
+  int64_t start;        // When the first frame that the demuxer gives is shown.
+  int64_t latest;       // When the last one that it gave is.
+  int64_t declared_ms;  // How long the header says that the clip is, or 0.
+  buffer parameters;    // The codec's latest parameters, if they have changed since the header.
 } timeline;
 
 // The moments at which a viewer looks: `at_ms`, and then `per_second` times a second until `length_ms` has passed.
@@ -20,22 +23,27 @@ typedef struct {
 } sampling;
 
 typedef struct {
+  int64_t pts;
+  int64_t at_ms;  // When it appears. This is rounded up, so that asking for it gives the same frame.
+} wanted_frame;
+
+// What is needed of one piece of the clip.
+typedef struct excerpt {
   AVPacket **packets;  // In the order of decoding, from a keyframe to the last frame that is wanted.
   int packet_count;
-  int64_t *wanted;  // When each wanted frame appears, ascending.
+  wanted_frame *wanted;  // Ascending.
   int wanted_count;
-  int64_t end_ms;  // Where the sampling ends, or the clip if that is sooner.
+  int64_t end_ms;        // Where the next excerpt begins, or else where the sampling ends, or the clip if that is sooner.
+  struct excerpt *next;  // If the sampling goes on into another piece.
 } excerpt;
 
 // The container's video track must be selected, and nothing read from it yet.
 timeline timeline_open(container *file);
 void timeline_close(timeline *self);
 
-// Rounds up, so that asking for the result gives the same frame.
-int64_t timeline_milliseconds(const timeline *self, int64_t time);
-
 // These two fail the function if `at_ms` is past the clip's end.
-excerpt timeline_read_excerpt(timeline *self, sampling sampling);
-excerpt timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
+excerpt *timeline_read_excerpt(timeline *self, sampling sampling);
+excerpt *timeline_read_nearest_keyframe(timeline *self, int64_t at_ms);
 
-void excerpt_free(excerpt *self);
+// Returns the next one.
+excerpt *excerpt_free(excerpt *self);

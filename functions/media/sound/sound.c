@@ -6,8 +6,8 @@
 #include <libswresample/swresample.h>
 
 #include "clip/container.h"
-#include "io/bytes.h"
 #include "io/ffmpeg.h"
+#include "sound/endings.h"
 
 enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 8, STEREO = 2 };
 
@@ -21,9 +21,6 @@ enum { LEAST_LOSSY_SEEK_MS = 5000, LEAST_LOSSLESS_SEEK_MS = 1000 };
 enum { LOSSY_SLACK_FRAMES = 4096 };
 
 enum { SILENT_BLOCK_FRAMES = 4096 };
-
-// What a program that wrote a WAV file to a pipe leaves as its size. Some leave more.
-static const uint32_t UNKNOWN_WAV_SIZE = 0x7FFF0000;
 
 static const int64_t UNKNOWN = INT64_MIN;
 
@@ -39,8 +36,12 @@ struct sound {
   int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
   AVFrame *block;                // The latest sound that was decoded, in the format that we give.
   int64_t block_start;           // Or UNKNOWN, after a seek.
+  int64_t packets_end;           // The timestamp at which the latest packet ends.
   int16_t *silence;
 };
+
+#define PCM(ID, name) case AV_CODEC_ID_PCM_##ID: return FFMPEG_DECODER(pcm_##name)
+#define PCM_IN_BOTH_ORDERS(ID, name) PCM(ID##LE, name##le); PCM(ID##BE, name##be)
 
 static const AVCodec *find_decoder(enum AVCodecID codec) {
   switch (codec) {
@@ -50,18 +51,10 @@ static const AVCodec *find_decoder(enum AVCodecID codec) {
     case AV_CODEC_ID_OPUS: return FFMPEG_DECODER(opus);
     case AV_CODEC_ID_FLAC: return FFMPEG_DECODER(flac);
     case AV_CODEC_ID_ALAC: return FFMPEG_DECODER(alac);
-    case AV_CODEC_ID_PCM_U8: return FFMPEG_DECODER(pcm_u8);
-    case AV_CODEC_ID_PCM_S16LE: return FFMPEG_DECODER(pcm_s16le);
-    case AV_CODEC_ID_PCM_S16BE: return FFMPEG_DECODER(pcm_s16be);
-    case AV_CODEC_ID_PCM_S24LE: return FFMPEG_DECODER(pcm_s24le);
-    case AV_CODEC_ID_PCM_S24BE: return FFMPEG_DECODER(pcm_s24be);
-    case AV_CODEC_ID_PCM_S32LE: return FFMPEG_DECODER(pcm_s32le);
-    case AV_CODEC_ID_PCM_S32BE: return FFMPEG_DECODER(pcm_s32be);
-    case AV_CODEC_ID_PCM_F32LE: return FFMPEG_DECODER(pcm_f32le);
-    case AV_CODEC_ID_PCM_F32BE: return FFMPEG_DECODER(pcm_f32be);
-    case AV_CODEC_ID_PCM_F64LE: return FFMPEG_DECODER(pcm_f64le);
-    case AV_CODEC_ID_PCM_ALAW: return FFMPEG_DECODER(pcm_alaw);
-    case AV_CODEC_ID_PCM_MULAW: return FFMPEG_DECODER(pcm_mulaw);
+    PCM(U8, u8); PCM(S8, s8); PCM(ALAW, alaw); PCM(MULAW, mulaw);
+    PCM_IN_BOTH_ORDERS(S16, s16); PCM_IN_BOTH_ORDERS(S24, s24); PCM_IN_BOTH_ORDERS(S32, s32); PCM_IN_BOTH_ORDERS(S64, s64);
+    PCM_IN_BOTH_ORDERS(U16, u16); PCM_IN_BOTH_ORDERS(U24, u24); PCM_IN_BOTH_ORDERS(U32, u32);
+    PCM_IN_BOTH_ORDERS(F32, f32); PCM_IN_BOTH_ORDERS(F64, f64);
     default: return NULL;
   }
 }
@@ -75,17 +68,37 @@ static int64_t frames_in(const sound *self, int64_t time) {
 
 static int64_t slack_frames(const sound *self) { return self->is_lossless ? self->rate / 500 : LOSSY_SLACK_FRAMES; }
 
+static int64_t decoded_end(const sound *self) {
+  return self->block_start == UNKNOWN ? UNKNOWN : self->block_start + self->block->nb_samples;
+}
+
+static bool is_ogg_flac(const sound *self) {
+  return container_is(&self->file, "ogg") && self->decoder->codec_id == AV_CODEC_ID_FLAC;
+}
+
+static bool read_packet(sound *self) {
+  if (!container_read(&self->file, self->packet)) return false;
+  // The pages of the header end at zero, wherever the sound begins.
+  if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
+  if (self->packet->pts != AV_NOPTS_VALUE) self->packets_end = av_sat_add64(self->packet->pts, self->packet->duration);
+  return true;
+}
+
+// Whether what cannot be decoded comes after the sound. A stream that was recorded may stop within a frame.
+static bool is_after_sound(sound *self) {
+  int64_t duration = self->file.track->duration;
+  if (container_is(&self->file, "flac")) return duration > 0 && decoded_end(self) >= duration;
+  return (container_is(&self->file, "mp3") || container_is(&self->file, "aac")) && !read_packet(self);
+}
+
 // Decodes the next piece of sound into `decoded`. False at the end.
 static bool decode(sound *self) {
   int status;
   while ((status = avcodec_receive_frame(self->decoder, self->decoded)) == AVERROR(EAGAIN)) {
-    status = avcodec_send_packet(self->decoder, container_read(&self->file, self->packet) ? self->packet : NULL);
+    status = avcodec_send_packet(self->decoder, read_packet(self) ? self->packet : NULL);
     if (status < 0) break;
   }
-  if (status == AVERROR_EOF) return false;
-  // MP3 files end in all kinds of tags, and a stream that was recorded may stop within a frame.
-  bool is_raw_stream = container_is(&self->file, "mp3") || container_is(&self->file, "aac");
-  if (status < 0 && is_raw_stream && !container_read(&self->file, self->packet)) return false;
+  if (status == AVERROR_EOF || (status < 0 && is_after_sound(self))) return false;
   container_check(&self->file, status);
   return true;
 }
@@ -118,7 +131,7 @@ static void convert(sound *self) {
 // silence. In FLAC a gap means that the demuxer has skipped something damaged. Ogg's timestamps are too often wrong to
 // mean anything, and the other formats have none of their own.
 static void take_decoded(sound *self) {
-  int64_t counted = self->block_start == UNKNOWN ? UNKNOWN : self->block_start + self->block->nb_samples;
+  int64_t counted = decoded_end(self);
   int64_t stamped = self->decoded->pts == AV_NOPTS_VALUE ? counted : frames_in(self, self->decoded->pts - self->origin);
   // A short pause before the excerpt must count, as it would have if we had found our place by seeking.
   bool is_before_excerpt = self->start > 0 && self->position == self->start;
@@ -129,26 +142,19 @@ static void take_decoded(sound *self) {
   convert(self);
 }
 
-// The WAV demuxer forgets the length in the header if the file is too short for it.
-static bool is_truncated_wav(sound *self) {
-  if (!container_is(&self->file, "wav") || self->file.track->duration > 0) return false;
-  uint8_t header[8];
-  self->file.source.position = 0;
-  reader_read_exactly(&self->file.source, header, sizeof header);
-  return little32(header + 4) < UNKNOWN_WAV_SIZE && little32(header + 4) > self->file.source.size;
-}
-
-// Called when the track has no more sound. These formats have no index that would show that their end is missing.
+// Called when the track has no more sound. These formats have no index that would show that their end is missing. An
+// MP3's length counts the encoder's delay and padding, which are in its packets but not in its sound.
 static void check_end(sound *self) {
   int64_t duration = self->file.track->duration;
-  int64_t reached = self->block_start == UNKNOWN ? 0 : self->block_start + self->block->nb_samples;
-  bool declares_length = duration > 0 && (container_is(&self->file, "flac") || container_is(&self->file, "mp3"));
-  if ((declares_length && reached + slack_frames(self) < frames_in(self, duration)) || is_truncated_wav(self)) {
+  bool is_mp3 = container_is(&self->file, "mp3"), declares_length = duration > 0 && (is_mp3 || container_is(&self->file, "flac"));
+  int64_t reached = is_mp3 ? frames_in(self, self->packets_end) : FFMAX(0, decoded_end(self));
+  if ((declares_length && reached + slack_frames(self) < frames_in(self, duration)) || is_cut_short(&self->file)) {
     reader_fail_truncated(&self->file.source);
   }
 }
 
-static _Noreturn void fail_past_end(const sound *self) {
+static _Noreturn void fail_past_end(sound *self) {
+  if (is_cut_short(&self->file)) reader_fail_truncated(&self->file.source);
   dw_fail("bad_arguments", "the argument \"start_ms\" is past the end of %s", self->file.source.key);
 }
 
@@ -156,14 +162,14 @@ static _Noreturn void fail_past_end(const sound *self) {
 static bool seek_to_start(sound *self, int64_t lead) {
   AVRational unit = self->file.track->time_base;
   int64_t time = self->origin + av_rescale_q(self->start - lead, (AVRational){1, self->rate}, unit);
-  if (lead < self->start) {
-    container_seek(&self->file, time);
-  } else {
-    container_rewind(&self->file);
-  }
+  if (lead >= self->start) container_rewind(&self->file);
+  bool is_rewound = lead >= self->start || !container_seek(&self->file, time);
   avcodec_flush_buffers(self->decoder);
   self->block_start = UNKNOWN;
-  while (self->block_start == UNKNOWN && decode(self)) take_decoded(self);
+  while (self->block_start == UNKNOWN && decode(self)) {
+    take_decoded(self);
+    if (is_rewound && self->block_start == UNKNOWN) self->block_start = 0;
+  }
   return self->block_start != UNKNOWN && self->block_start <= self->start - (self->is_lossless ? 0 : lead / 2);
 }
 
@@ -174,9 +180,19 @@ static void skip_to_start(sound *self, int64_t lead) {
   }
 }
 
+// Ogg FLAC says only when each page ends, and one that was trimmed does not begin at zero. So we count back from the first.
+static void find_origin(sound *self) {
+  for (int64_t counted = self->decoded->nb_samples; decode(self); counted += self->decoded->nb_samples) {
+    if (self->decoded->pts == AV_NOPTS_VALUE) continue;
+    self->origin = self->decoded->pts - av_rescale_q(counted, (AVRational){1, self->rate}, self->file.track->time_base);
+    return;
+  }
+}
+
 static void go_to_start(sound *self) {
   int64_t lead = self->is_lossless ? 1 : PREROLL_MS * self->rate / 1000;
   if (container_is(&self->file, "aac")) return skip_to_start(self, lead);
+  if (is_ogg_flac(self)) find_origin(self);
   while (!seek_to_start(self, lead) && lead < self->start) lead = FFMIN(self->start, 2 * lead + self->rate);
 }
 
@@ -197,6 +213,7 @@ sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
   sound *self = dw_alloc(sizeof *self);
   container_open(&self->file, source, "WAV, FLAC, MP3, AAC, Ogg, or an MP4, MOV or WebM clip");
   open_decoder(self);
+  self->block_start = UNKNOWN;
 
   // Only the first samples tell for sure where the track begins, and at which rate: AAC's header may give half of it.
   if (!decode(self)) dw_fail("bad_media", "%s is truncated, or holds no sound", key);
@@ -204,12 +221,15 @@ sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
   self->rate = self->decoded->sample_rate;
   self->channels = FFMIN(self->decoded->ch_layout.nb_channels, STEREO);
   self->origin = self->decoded->pts == AV_NOPTS_VALUE ? 0 : self->decoded->pts;
+  self->block_start = 0;
   self->position = self->start = start_ms * self->rate / 1000;
   self->end = self->start + length_ms * self->rate / 1000;
   convert(self);
 
   if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return self;
-  if (self->file.track->duration > 0 && start_ms > container_declared_ms(&self->file) + PREROLL_MS) fail_past_end(self);
+  // The length of an Ogg file leaves out whatever comes before time zero.
+  bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg");
+  if (knows_length && start_ms > container_declared_ms(&self->file) + PREROLL_MS) fail_past_end(self);
   go_to_start(self);
   return self;
 }

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 
 /** Edits that no encoder would make: metadata added, sizes falsified, bytes damaged. */
@@ -85,6 +87,53 @@ final class Forgery {
                 .putShort(26, (short) side)
                 .putShort(28, (short) side)
                 .array();
+    }
+
+    /**
+     * Replaces the edit list of a clip that has one track, 25 frames a second, and its index at its end.
+     *
+     * @param pieces the first frame of each piece, and then how many it has
+     */
+    static byte[] mp4Showing(byte[] mp4, int... pieces) {
+        String text = new String(mp4, ISO_8859_1);
+        var file = ByteBuffer.wrap(mp4);
+        int list = text.lastIndexOf("elst") - 4;
+        int firstFrameAt = file.getInt(list + 20);
+        int frameTicks = file.getInt(text.lastIndexOf("mdhd") + 16) / 25;
+        var entries = ByteBuffer.allocate(6 * pieces.length);
+        for (int i = 0; i < pieces.length; i += 2) {
+            entries.putInt(40 * pieces[i + 1])
+                    .putInt(firstFrameAt + frameTicks * pieces[i])
+                    .putInt(1 << 16);
+        }
+        // The first entry takes the place of the one that is there.
+        file.putInt(list + 12, pieces.length / 2).put(list + 16, entries.array(), 0, 12);
+        byte[] added = Arrays.copyOfRange(entries.array(), 12, entries.capacity());
+        for (String box : List.of("elst", "edts", "trak", "moov")) {
+            int size = text.lastIndexOf(box) - 4;
+            file.putInt(size, file.getInt(size) + added.length);
+        }
+        return insert(mp4, list + 28, added);
+    }
+
+    /** An empty ID3v2 tag with this much room, as cover art would need. */
+    static byte[] afterId3v2(byte[] stream, int bytes) {
+        var tag = ByteBuffer.allocate(10 + bytes).put(ascii("ID3\3\0\0"));
+        IntStream.of(21, 14, 7, 0).forEach(shift -> tag.put((byte) (bytes >> shift & 0x7F)));
+        return insert(stream, 0, tag.array());
+    }
+
+    /** Its item is noise, as cover art would be. */
+    static byte[] beforeApeTag(byte[] stream) {
+        var item = new byte[100_000];
+        new Random(1).nextBytes(item);
+        var tag = ByteBuffer.allocate(item.length + 32).order(LITTLE_ENDIAN).put(item);
+        tag.put(ascii("APETAGEX")).putInt(2000).putInt(tag.capacity()).putInt(1);
+        return insert(stream, stream.length, tag.array());
+    }
+
+    static byte[] beforeId3v1(byte[] stream) {
+        return insert(stream, stream.length, Arrays.copyOf(ascii("TAGA title"), 128));
     }
 
     static byte[] firstHalf(byte[] file) {

@@ -1,11 +1,13 @@
 package dev.driftwood.lab.functions;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.driftwood.lab.media.synthesis.Recordings;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +120,67 @@ class TranscodeTest {
             assertSoundsLike("out.mp3", "decoded.wav", startMs, 700);
         }
         attempt(source, "'start_ms': 9000").assertFailedWithoutWriting("bad_arguments", "start_ms");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s8 pcm.mov", "f64be pcm.mov", "s64le pcm.wav"})
+    void decodesTheRareKindsOfPcm(String encoding) {
+        bench.ffmpeg("-i tune.wav -t 1 -c:a pcm_" + encoding);
+        String source = encoding.substring(encoding.indexOf(' ') + 1);
+        assertThat(transcode(source, "'output': 'b/out.mp3', 'length_ms': 500")).isEqualTo(500);
+        assertSoundsLike("out.mp3", source, 0, 500);
+    }
+
+    @Test
+    void anMp3ThatWasTrimmedOrIsVeryShortIsReadToItsEnd() {
+        bench.ffmpeg("-i tune.wav -t 3 -ar 48000 whole.mp3 -t 0.01 click.mp3");
+        bench.ffmpeg("-ss 1 -i whole.mp3 -c copy trimmed.mp3");
+        assertThat(transcode("trimmed.mp3", "'output': 'b/out.mp3'")).isCloseTo(2000, within(100L));
+        assertThat(transcode("click.mp3", "'output': 'b/out.mp3'")).isEqualTo(10);
+
+        bench.derive("trimmed.mp3", "cut", Forgery::firstHalf);
+        attempt("cut", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-f flac plain", "-f flac - | cat >plain", "-f mp3 -write_xing 0 plain", "-f adts plain"})
+    void tagsAroundARecordingChangeNothing(String encoding) {
+        bench.ffmpeg("-i tune.wav -t 1 " + encoding);
+        transcode("plain", "'output': 'b/expected.mp3'");
+        bench.derive("plain", "one", Forgery::beforeId3v1);
+        bench.derive("plain", "two", file -> Forgery.beforeId3v1(Forgery.beforeApeTag(file)));
+        bench.derive("plain", "large", file -> Forgery.afterId3v2(file, 1_500_000));
+        for (String source : List.of("one", "two", "large")) {
+            transcode(source, "'output': 'b/out.mp3'");
+            assertThat(bench.read("out.mp3")).as(source).isEqualTo(bench.read("expected.mp3"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"whole.oga", "trimmed.oga"})
+    void anExcerptOfAnOggFlacStartsAtTheRightSample(String source) {
+        bench.ffmpeg("-i tune.wav -t 8 -c:a flac whole.oga");
+        bench.ffmpeg("-ss 0.6 -i whole.oga -c copy trimmed.oga");
+        bench.ffmpeg("-i " + source + " decoded.wav");
+        for (int startMs : List.of(1100, 2300, 4000, 6400, 6900, 7300, 7700)) {
+            String excerpt = "'length_ms': 200, 'start_ms': " + startMs;
+            transcode(source, "'output': 'b/out.mp3', " + excerpt);
+            transcode("decoded.wav", "'output': 'b/expected.mp3', " + excerpt);
+            assertThat(bench.read("out.mp3")).as(excerpt).isEqualTo(bench.read("expected.mp3"));
+        }
+    }
+
+    /** Many recorders never mark their last page. */
+    @ParameterizedTest
+    @ValueSource(strings = {"whole.opus", "whole.ogg", "whole.oga"})
+    void anOggThatStopsWithinAPageFailsAndOneThatStopsAfterAPageDoesNot(String source) {
+        bench.ffmpeg("-i tune.wav -t 3 " + source);
+        bench.derive(source, "cut", Forgery::firstHalf);
+        attempt("cut", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
+        attempt("cut", "'start_ms': 2900").assertFailedWithoutWriting("bad_media", "truncated");
+
+        bench.derive(source, "unmarked", file -> Arrays.copyOf(file, new String(file, ISO_8859_1).lastIndexOf("OggS")));
+        assertThat(transcode("unmarked", "'output': 'b/out.mp3'")).isBetween(1900L, 3000L);
     }
 
     @Test

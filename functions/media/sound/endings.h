@@ -1,0 +1,7 @@
+// The demuxers of WAV and Ogg take the end of the file for the end of the sound, although the format tells them apart.
+#pragma once
+
+#include "clip/container.h"
+
+// False for any other format. Nothing can be read from the container afterwards.
+bool is_cut_short(container *file);

@@ -1,0 +1,26 @@
+# 268. With an edit list, a preview gave a later frame
+
+## How it showed
+
+Every time before a cut gave a frame from after it. An edit that began on a leading frame of an open group was one frame late. A clip of five frames with negative offsets gave frame 0 for frame 1.
+
+## Cause
+
+FFmpeg joins the pieces into one index whose times go back and forth, so a seek may land anywhere. We gave up at the clip's start and took the
+earliest frame that we had. Its times after a cut are also off by the frames' reordering. And we stopped reading once a decoding time had passed the
+moment, although a frame may be shown before that time.
+
+## Fix
+
+We follow a list of several pieces ourselves (`edit_list.c`), on the track as it is stored, with a new decoder for each piece. A seek that keeps
+landing late ends by reading from the start. The shortcut by decoding time is gone.
+
+## Test
+
+`EditedClipsTest`: `eachPieceOfAnEditListShowsItsOwnFrames`, `anEditMayBeginOnAFrameThatIsStoredAfterTheNextKeyframe` and
+`aVeryShortClipWhoseFramesAreShownBeforeTheyAreDecodedGivesEachOfThem`, which fail with the old modules. The first reproduction now passes.
+All 2,850 frames of 96 edited clips, in four codecs, had the bytes of the same frame of the whole clip. 711 previews of real clips are unchanged.
+
+## Cost
+
+A preview of an MP4 reads up to 16 frames past the wanted one, as one of Matroska does. Sound is still cut by FFmpeg, at whole packets: after two cuts we measured 8 ms.

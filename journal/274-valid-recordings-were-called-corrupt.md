@@ -1,0 +1,24 @@
+# 274. Trimmed, tagged and very short recordings were called corrupt
+
+## How it showed
+
+An MP3 that `ffmpeg -c copy` had trimmed was "truncated". So were FLAC with a tag at its end, FLAC and ADTS behind a tag of 1.5 MB, some PCM, and an MP3 of 10 ms.
+
+## Cause
+
+We compared an MP3's decoded sound with a length that includes the encoder's delay and padding. The demuxers saw the tags, and took them for damage or gave up
+before their end. The recipe lacked those kinds of PCM. FFmpeg needs a few frames to recognise MP3.
+
+## Fix
+
+An MP3's length is compared with its packets. The demuxer sees only what lies between the tags (`tags.c`), and whatever follows all the sound that a FLAC
+declares is ignored. Every interleaved kind of PCM is built. An encoder's tag is enough to recognise MP3.
+
+## Test
+
+`TranscodeTest`: `anMp3ThatWasTrimmedOrIsVeryShortIsReadToItsEnd`, `tagsAroundARecordingChangeNothing` and `decodesTheRareKindsOfPcm`, which fail with the old modules.
+The first reproduction now passes. No real recording is newly refused. `probe`'s estimates for seven tagged MP3s fell by up to 26 ms.
+
+## Cost
+
+MP3, ADTS and FLAC cost one more small read, at their end.
