@@ -100,6 +100,13 @@ int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t
   return store(key, key_length, bytes, length, O_APPEND, info);
 }
 
+int dw_host_delete(const char *, size_t, int64_t condition) {
+  if (condition <= 1) dw_fail("io_error", "files are never deleted");
+  return DW_HOST_CONDITION_FAILED;
+}
+
+void dw_host_require_room(int64_t) {}
+
 void dw_host_fail(const char *code, size_t code_length, const char *message, size_t message_length) {
   fprintf(stderr, "%.*s: %.*s\n", (int)code_length, code, (int)message_length, message);
   exit(EXIT_FAILURE);

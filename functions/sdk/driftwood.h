@@ -77,6 +77,8 @@ int dw_host_write_typed(const char *key, size_t key_length, const void *bytes, s
 DW_IMPORT(append)
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info);
 DW_IMPORT(delete) int dw_host_delete(const char *key, size_t key_length, int64_t condition);
+/* Ends the function with "write_limit" unless it may still write so many bytes. */
+DW_IMPORT(require_room) void dw_host_require_room(int64_t bytes);
 /* Returns its index in each task. In the parent it returns -1, and fills in the length of each result. */
 DW_IMPORT(fork) int dw_host_fork(size_t count, uint32_t *lengths);
 DW_IMPORT(take_results) void dw_host_take_results(void *all);

@@ -3,6 +3,7 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/output.h"
 #include "picture/rendition.h"
 
 static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, &PNG_ENCODER, &AVIF_ENCODER, NULL};
@@ -126,6 +127,14 @@ static order read_order(void) {
   return self;
 }
 
+// If the first write fails, nothing has been written. The others must be known not to fail before it is made.
+static void require_all_writable(const order *self) {
+  int64_t bytes = 0;
+  for (int i = 0; i < self->count; i++) bytes += self->renditions[i].encoded.length;
+  dw_host_require_room(bytes);
+  for (int i = 1; i < self->count; i++) require_writable(output_of(self, i));
+}
+
 static void print_result(const rendition *made) {
   printf("{\"width\": %d, \"height\": %d, \"bytes\": %zu", made->width, made->height, made->encoded.length);
   if (made->frames > 1) printf(", \"frames\": %d", made->frames);
@@ -140,6 +149,7 @@ int main(void) {
 
   // Every rendition is made before any is saved, so a failure of the source leaves no output.
   picture_render(source, order.renditions, order.count);
+  require_all_writable(&order);
   bool lists = dw_has_arg("renditions");
   if (lists) printf("{\"renditions\": [");
   for (int i = 0; i < order.count; i++) {

@@ -6,5 +6,9 @@
 // The media type that these bytes announce in their signature, or "application/octet-stream".
 const char *content_type_of(const buffer *encoded);
 
+// Fails the function as a write to this object would, if its bucket is missing or it is outside the function's grants.
+// It changes nothing.
+void require_writable(const char *key);
+
 // Writes an encoded picture or sound with the content type of its bytes, whatever the object's name suggests.
 void save_media(const char *key, const buffer *encoded);

@@ -228,6 +228,11 @@ final class SdkCalls {
         return DONE;
     }
 
+    static long requireRoom(Environment environment, Arguments call) {
+        environment.effects.requireWritable(call.i64(0));
+        return DONE;
+    }
+
     static long discard(Environment environment, Arguments call) {
         environment.memory.zero(call.u32(0), call.u32(1));
         environment.views.forgetWithin(call.u32(0), call.u32(0) + call.u32(1));

@@ -1,5 +1,6 @@
 package dev.driftwood.lab.functions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.Checkout;
@@ -13,7 +14,9 @@ import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.Samples;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each function as a client meets it: over HTTP, through a node that holds no data. */
@@ -108,6 +112,44 @@ class ShippedFunctionsOnAClusterTest {
         succeed("append", Map.of("key", "out/log", "line", "one"));
         succeed("append", Map.of("key", "out/log", "line", "two", "live_state_kib", 256));
         assertThat(client.get("out/log").text()).isEqualTo("one\ntwo\n");
+    }
+
+    /** The first rendition has under 2,000 bytes, and the second has more. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', missing/second.png, rejected",
+        "?read=*&write=out/kept/, out/elsewhere.png, rejected",
+        "?written_bytes=2000, out/kept/second.png, write_limit"
+    })
+    void aThumbnailThatCannotSaveEveryRenditionSavesNone(String deployment, String second, String code) {
+        byte[] wasm = Folders.readBytes(Checkout.shippedFunctions().get("thumbnail"));
+        client.send("PUT", "/v1/functions/restricted" + deployment, BodyPublishers.ofByteArray(wasm))
+                .orThrow();
+        client.put("out/kept/first.jpg", "the old one".getBytes(UTF_8)).orThrow();
+
+        var reply = client.invoke("restricted", twoRenditions("out/kept/first.jpg", second));
+
+        assertThat(reply.errorCode()).as(reply.toString()).isEqualTo(code);
+        assertThat(reply.writes()).isEmpty();
+        assertThat(client.get("out/kept/first.jpg").text()).isEqualTo("the old one");
+    }
+
+    @Test
+    void checkingItsOutputsAddsNothingToWhatAThumbnailWrites() {
+        for (int round = 0; round < 2; round++) {
+            assertThat(succeed("thumbnail", twoRenditions("out/one.jpg", "out/two.png"))
+                            .writes())
+                    .extracting(InvocationReply.Write::key)
+                    .containsExactly("out/one.jpg", "out/two.png");
+        }
+    }
+
+    private static Map<String, Object> twoRenditions(String first, String second) {
+        return Map.of(
+                "source",
+                PHOTO,
+                "renditions",
+                List.of(Map.of("output", first, "max_side", 8), Map.of("output", second, "max_side", 200)));
     }
 
     @Test
