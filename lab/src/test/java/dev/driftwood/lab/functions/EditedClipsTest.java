@@ -30,7 +30,9 @@ class EditedClipsTest {
     }
 
     private static JsonNode preview(String clip, String output, String options) {
-        return bench.run("preview", "'source': 'b/" + clip + "', 'output': 'b/" + output + "', 'max_side': 64, " + options)
+        return bench.run(
+                        "preview",
+                        "'source': 'b/" + clip + "', 'output': 'b/" + output + "', 'max_side': 64, " + options)
                 .result();
     }
 

@@ -158,7 +158,11 @@ class UnusualPicturesTest {
             var noise = new byte[16];
             chance.nextBytes(noise);
             byte[] file = bench.read("whole.tif");
-            bench.write("garbled", ByteBuffer.wrap(file).put(file.length * percent / 100, noise).array());
+            bench.write(
+                    "garbled",
+                    ByteBuffer.wrap(file)
+                            .put(file.length * percent / 100, noise)
+                            .array());
             attempt("garbled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/garbled");
         }
     }
