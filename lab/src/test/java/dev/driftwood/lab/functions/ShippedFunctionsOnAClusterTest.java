@@ -122,7 +122,7 @@ class ShippedFunctionsOnAClusterTest {
         "?written_bytes=2000, out/kept/second.png, write_limit"
     })
     void aThumbnailThatCannotSaveEveryRenditionSavesNone(String deployment, String second, String code) {
-        byte[] wasm = Folders.readBytes(Checkout.shippedFunctions().get("thumbnail"));
+        byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/thumbnail.wasm"));
         client.send("PUT", "/v1/functions/restricted" + deployment, BodyPublishers.ofByteArray(wasm))
                 .orThrow();
         client.put("out/kept/first.jpg", "the old one".getBytes(UTF_8)).orThrow();
