@@ -21,8 +21,8 @@ Three rules, which `Locks` states.
 
 Never moving the pin of a file that has been read would be simpler. But SQLite reads its header before it locks, and keeps its file open from
 one transaction to the next, so it would fail whenever it had to wait. A newer version therefore counts as read once the same bytes have been
-read again. What was read under a lock that has been released needs only a look at the new version, since that is all that SQLite does. So a
-program that locks again, looks, and then writes what it computed under its earlier lock still loses an update, as it would anywhere.
+read again. After the same lock has been released and taken again, any read will do, since that is all that SQLite does. So a
+program that locks again, reads other bytes, and then writes what it computed under its earlier lock still loses an update, as it would anywhere.
 
 ## Test
 
@@ -34,6 +34,6 @@ In the first reproduction, the counter now equals the successes for all four pro
 
 ## Cost
 
-A continuation carries about 25 bytes for each file read, and 8 for each lock. Removing a lock or a folder saves the other changed files, so a
+A continuation carries 20 to 60 bytes for each file read, and 8 for each lock. Removing a lock or a folder saves the other changed files, so a
 program that does that often beside a large open file can reach `write_limit`, and such a file is no longer dropped whole if the program fails.
 A program that has made any folder or `O_EXCL` file, and then reads and replaces a file, gets `conflict` in a race where the last used to win.

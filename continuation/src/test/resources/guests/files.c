@@ -193,6 +193,22 @@ static void edit_around_an_own_append(void) {
   CHECK(close(file) == 0);
 }
 
+static void edit_after_other_folders(void) {
+  char byte, other;
+  int file = open("/b/data", O_RDWR);
+  CHECK(mkdir("/b/first", 0777) == 0 && read(file, &byte, 1) == 1 && rmdir("/b/first") == 0);
+  let_another_write();
+  CHECK(mkdir("/b/second", 0777) == 0 && read(file, &other, 1) == 1 && pwrite(file, &byte, 1, 0) == 1);
+}
+
+static void edit_unread_after_locking_again(void) {
+  char byte;
+  int file = open("/b/data", O_RDWR);
+  CHECK(mkdir("/b/lock", 0777) == 0 && read(file, &byte, 1) == 1 && rmdir("/b/lock") == 0);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0 && fstat(file, &facts) == 0 && pwrite(file, &byte, 1, 0) == 1);
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -380,7 +396,8 @@ int main(int argc, char **argv) {
                CASE(files_without_folders), CASE(write_under_an_open_lock),
                CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
-               CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_closing_one_of_two),
+               CASE(replace_without_a_lock), CASE(fail_under_a_lock),
+               CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};

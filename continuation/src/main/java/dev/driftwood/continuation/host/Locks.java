@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.host;
 
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 
 /**
  * The locks that a run holds. Nothing tells a lock from another name, so each name that the run has created exclusively
@@ -25,20 +25,20 @@ final class Locks {
     private final Environment environment;
 
     /** By {@link FileStatus#numberOf} their keys. Each took an effect, which bounds them. */
-    private final NavigableSet<Long> held;
+    private final SequencedSet<Long> held;
 
     Locks(Environment environment, List<Long> held) {
         environment.reservation.takeOnHeap((long) HEAP_BYTES_OF_A_LOCK * held.size());
         this.environment = environment;
-        this.held = new TreeSet<>(held);
+        this.held = new LinkedHashSet<>(held);
     }
 
-    NavigableSet<Long> toWire() {
+    SequencedSet<Long> toWire() {
         return held;
     }
 
-    boolean isAnyHeld() {
-        return !held.isEmpty();
+    List<Long> latest(int atMost) {
+        return held.reversed().stream().limit(atMost).toList();
     }
 
     /** As on NFS, files are looked up again, since the run may have opened them before the last holder saved them. */
@@ -46,7 +46,7 @@ final class Locks {
         if (held.add(FileStatus.numberOf(key))) {
             environment.reservation.takeOnHeap(HEAP_BYTES_OF_A_LOCK);
         }
-        environment.reads.noteLockTaken();
+        environment.reads.noteLockTaken(FileStatus.numberOf(key));
         environment.descriptors.files().forEach(OpenFile::settlePosition);
         environment.inodes.stored().forEach(inode -> inode.noteLockTaken(environment.descriptors.mayWrite(inode)));
     }
@@ -63,7 +63,9 @@ final class Locks {
     void release(String key) {
         if (held.remove(FileStatus.numberOf(key))) {
             environment.reservation.giveBackOnHeap(HEAP_BYTES_OF_A_LOCK);
-            environment.reads.noteLockReleased(isAnyHeld());
+            if (held.isEmpty()) {
+                environment.reads.noteAllLocksReleased();
+            }
         }
     }
 }

@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  * What a run has read of each stored file, through any descriptor, so that its writes can be conditional on that.
  *
  * <p>A run meets a newer version when it opens a file again or takes a lock. It may change that version once it has
- * looked at it, and has read again the bytes that it had read before. Those that it read under a lock which it has since
- * released are exempt: a program that locks knows that they may have changed. SQLite, for one, reads its header without a
+ * looked at it, and has read again the bytes that it had read before. If it has released the lock that it read them under and
+ * has taken that again, any read will do, since it knows that they may have changed. SQLite, for one, reads its header without a
  * lock and again under each, and of its other pages only those that it needs.
  */
 final class ReadSet {
-    private static final int HEAP_BYTES_OF_A_FILE = 160;
+    private static final int HEAP_BYTES_OF_A_FILE = 256;
+    private static final int MAX_LOCKS_OF_A_READ = 4;
 
     private final Environment environment;
 
@@ -46,18 +47,23 @@ final class ReadSet {
         if (length == 0) {
             return;
         }
+        if (read.getRelocked()) {
+            read.clearRelocked().clearFrom().clearTo().clearStaleFrom().clearStaleTo();
+        }
         long end = offset + Math.min(length, Long.MAX_VALUE - offset);
         if (offset <= read.getStaleFrom()) {
             read.setStaleFrom(Math.max(read.getStaleFrom(), Math.min(end, read.getStaleTo())));
         } else if (end >= read.getStaleTo()) {
             read.setStaleTo(Math.min(read.getStaleTo(), offset));
         }
-        boolean isLocked = environment.locks.isAnyHeld();
+        List<Long> locks = environment.locks.latest(MAX_LOCKS_OF_A_READ);
+        boolean isLocked = !locks.isEmpty();
         boolean isStillUnverified = read.getUnverified() && !isCurrent(read, pin.version());
         read.setFrom(read.getTo() == 0 ? offset : Math.min(read.getFrom(), offset))
                 .setTo(Math.max(read.getTo(), end))
                 .setUnderLock(isLocked)
-                .setSinceLastLock(isLocked)
+                .clearLocks()
+.addAllLocks(locks)
                 .setUnverified(isStillUnverified || (isLocked && wasPinnedBeforeLock));
     }
 
@@ -132,19 +138,14 @@ final class ReadSet {
         }
     }
 
-    void noteLockTaken() {
-        files.values().forEach(read -> read.setSinceLastLock(false));
+    void noteLockTaken(long lock) {
+        files.values().stream()
+                .filter(read -> read.getLocksList().contains(lock) && isCurrent(read, read.getVersion()))
+                .forEach(read -> read.setRelocked(true));
     }
 
-    void noteLockReleased(boolean isAnotherHeld) {
-        for (ReadState.Builder read : files.values()) {
-            if (read.getSinceLastLock() && isCurrent(read, read.getVersion())) {
-                read.clearFrom().clearTo().clearStaleFrom().clearStaleTo();
-            }
-            if (!isAnotherHeld) {
-                read.setUnderLock(false).setUnverified(false);
-            }
-        }
+    void noteAllLocksReleased() {
+        files.values().forEach(read -> read.setUnderLock(false).setUnverified(false));
     }
 
     private static boolean isCurrent(ReadState.Builder read, long version) {
