@@ -1,8 +1,8 @@
 package dev.driftwood.continuation.host;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 
 /**
  * The locks that a run holds. Nothing tells a lock from another name, so each name that the run has created exclusively

@@ -63,7 +63,7 @@ final class ReadSet {
                 .setTo(Math.max(read.getTo(), end))
                 .setUnderLock(isLocked)
                 .clearLocks()
-.addAllLocks(locks)
+                .addAllLocks(locks)
                 .setUnverified(isStillUnverified || (isLocked && wasPinnedBeforeLock));
     }
 

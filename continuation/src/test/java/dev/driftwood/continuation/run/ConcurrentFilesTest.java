@@ -88,7 +88,13 @@ class ConcurrentFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"edit_after_renaming", "edit_around_an_own_append", "edit_after_other_folders", "edit_unread_after_locking_again"})
+    @ValueSource(
+            strings = {
+                "edit_after_renaming",
+                "edit_around_an_own_append",
+                "edit_after_other_folders",
+                "edit_unread_after_locking_again"
+            })
     void anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
 

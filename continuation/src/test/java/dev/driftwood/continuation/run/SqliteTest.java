@@ -54,8 +54,10 @@ class SqliteTest {
 
     @Test
     void thoseThatKeepTheDatabaseOpenFromOneTransactionToTheNextAllSucceed() {
-        stdout(run(DATABASE, "create table t(n); create table u(n); insert into t values (0); insert into u values (0)"));
-        String sql = "update t set n = n + 1; select * from u where n < 0; update u set n = n + 1; update t set n = n + 1";
+        stdout(run(
+                DATABASE, "create table t(n); create table u(n); insert into t values (0); insert into u values (0)"));
+        String sql =
+                "update t set n = n + 1; select * from u where n < 0; update u set n = n + 1; update t set n = n + 1";
 
         assertThat(Runs.interleaved(sqlite, inputs(DATABASE, sql), 6, objects, new Random(1)))
                 .containsOnly(new Outcome.Succeeded("", ""));
