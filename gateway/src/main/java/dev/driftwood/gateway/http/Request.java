@@ -67,12 +67,17 @@ public record Request(
             if (count < 0) {
                 break;
             }
-            if (Borrower.current() instanceof Client client && !client.holdForRequest((long) MEMORY_PER_BYTE * count)) {
-                throw RequestFailure.noMemory();
-            }
+            hold((long) MEMORY_PER_BYTE * count);
             start.write(step, 0, count);
         }
         return start.toByteArray();
+    }
+
+    /** Charges memory to the connection until the request ends. Call it before anything has been changed. */
+    public void hold(long bytes) throws RequestFailure {
+        if (Borrower.current() instanceof Client client && !client.holdForRequest(bytes)) {
+            throw RequestFailure.noMemory();
+        }
     }
 
     /** Like {@link #readBody}, for a caller that holds a lease for the body. */

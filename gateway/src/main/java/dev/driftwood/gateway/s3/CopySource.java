@@ -33,6 +33,7 @@ final class CopySource {
     /** The bytes that the request's headers select, pinned. */
     static Slice open(Storage storage, Request request) throws RequestFailure {
         ObjectVersion object = storage.open(nameIn(request));
+        request.hold(ObjectHeaders.heapBytes(object.metadata()));
         if (!Preconditions.allowRead(request, HEADER + "-", object)) {
             throw Preconditions.failed();
         }

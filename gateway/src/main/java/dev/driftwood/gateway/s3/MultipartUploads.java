@@ -38,6 +38,9 @@ final class MultipartUploads {
 
     private static final long MIN_PART_BYTES = 5L << 20;
 
+    /** A part as it was named, and its version. */
+    private static final int PART_MEMORY_BYTES = 600;
+
     private static final XmlRequest.Schema COMPLETION = new XmlRequest.Schema(
             "CompleteMultipartUpload",
             Set.of(),
@@ -92,6 +95,7 @@ final class MultipartUploads {
         List<Slice> parts;
         try {
             upload = staging.require(name, uploadId(request), caller);
+            request.hold(ObjectHeaders.heapBytes(upload.metadata()));
             parts = pin(upload, named);
         } catch (RequestFailure missing) {
             // Another send of this completion may have ended the upload, and removed its parts.
@@ -133,6 +137,7 @@ final class MultipartUploads {
                 }
                 parts.add(new NamedPart(number, etag, item));
             }
+            request.hold((long) PART_MEMORY_BYTES * parts.size());
             return parts;
         }
     }

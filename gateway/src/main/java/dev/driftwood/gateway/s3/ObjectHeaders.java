@@ -29,6 +29,7 @@ final class ObjectHeaders {
     static final String NOTE_PREFIX = Metadata.NOTE_PREFIX;
 
     private static final String OVERRIDE_PREFIX = "response-";
+    private static final int ENTRY_OVERHEAD_BYTES = 160;
     private static final int MAX_METADATA_BYTES = 2 * 1024;
     private static final int MAX_STANDARD_VALUE_BYTES = 1024;
     private static final Set<String> STANDARD = Set.of(
@@ -76,6 +77,13 @@ final class ObjectHeaders {
         }
         String contentType = kept.remove("content-type");
         return new Metadata(contentType == null ? Metadata.NONE.contentType() : contentType, kept);
+    }
+
+    /** What stored metadata takes on the heap, which for many short names is far more than their text. */
+    static long heapBytes(Metadata metadata) {
+        return metadata.user().entrySet().stream()
+                .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length())
+                .sum();
     }
 
     private static String withoutAwsChunked(String codings) {

@@ -29,9 +29,10 @@ final class UploadListings {
     Response parts(ObjectName name, Target query, Caller caller) throws RequestFailure {
         int limit = Listings.count(query, "max-parts", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         int marker = Listings.count(query, "part-number-marker", 0, Staging.MAX_PARTS);
-        Upload upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
+        Upload upload;
         List<ObjectVersion> found;
         try (var _ = storage.admission().admit(PARTS_BYTES)) {
+            upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
             found = staging.parts(upload, marker).limit(limit + 1L).toList();
         }
         List<ObjectVersion> page = found.stream().limit(limit).toList();

@@ -102,14 +102,15 @@ class SilentStrangersTest {
             throws IOException, GeneralSecurityException {
         String head = "POST /box HTTP/1.1\r\nHost: localhost\r\nContent-Type: " + FORM_TYPE + "\r\nContent-Length: ";
         String form = signedFields() + part("file", "x".repeat(70_000));
-        for (int i = 0; i < 150; i++) {
-            connect(head + "9999999\r\n\r\n" + form);
-        }
-        await().atMost(Duration.ofMinutes(1)).until(() -> {
+        await().atMost(Duration.ofMinutes(1)).pollDelay(Duration.ZERO).pollInterval(Duration.ofSeconds(2)).pollInSameThread().until(() -> {
             for (Socket stranger : strangers) {
                 if (stranger.getInputStream().available() > 0) {
                     return true;
                 }
+            }
+            // None has been refused yet, so there is still room.
+            for (int i = 0; i < 150; i++) {
+                connect(head + "9999999\r\n\r\n" + form);
             }
             return false;
         });

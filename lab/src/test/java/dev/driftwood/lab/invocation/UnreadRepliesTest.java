@@ -81,15 +81,15 @@ class UnreadRepliesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "GET, /v1/invocations/large",
-        "POST, /v1/functions/chatter/invocations",
-        "GET, /test?prefix=long/&encoding-type=url",
-        "GET, /test?uploads",
-        "GET, /test/small",
-        "GET, /metrics",
-        "GET, /console"
+        "GET, /v1/invocations/large, 250, 4",
+        "POST, /v1/functions/chatter/invocations, 250, 4",
+        "GET, /test?prefix=long/&encoding-type=url, 150, 1",
+        "GET, /test?uploads, 10, 1",
+        "GET, /test/small, 10, 1",
+        "GET, /metrics, 10, 1",
+        "GET, /console, 10, 1"
     })
-    void noNodeRunsOutOfMemoryAndOthersAreStillServed(String method, String target) throws IOException {
+    void noNodeRunsOutOfMemoryAndOthersAreStillServed(String method, String target, int oneByOne, int pipelined) throws IOException {
         String request = "%s %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n"
                 .formatted(method, target, owner.token(), method.equals("POST") ? "Idempotency-Key: large\r\n" : "");
         for (int i = 0; i < CONNECTIONS; i++) {
@@ -100,7 +100,13 @@ class UnreadRepliesTest {
             reader.connect(
                     new InetSocketAddress(owner.url().getHost(), owner.url().getPort()));
         }
-        for (Socket reader : readers) {
+        // Admission refuses most of a burst, so the first ask in turn.
+        for (Socket reader : readers.subList(0, oneByOne)) {
+            // The kernel's buffers would take the whole of a single record.
+            send(reader, request.repeat(pipelined));
+            awaitFirstByte(reader);
+        }
+        for (Socket reader : readers.subList(oneByOne, CONNECTIONS)) {
             send(reader, request);
         }
         for (Socket reader : readers) {
