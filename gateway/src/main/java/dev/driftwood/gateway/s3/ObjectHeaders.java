@@ -82,7 +82,9 @@ final class ObjectHeaders {
     /** What stored metadata takes on the heap, which for many short names is far more than their text. */
     static long heapBytes(Metadata metadata) {
         return metadata.user().entrySet().stream()
-                .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length())
+                .mapToLong(entry -> ENTRY_OVERHEAD_BYTES
+                        + entry.getKey().length()
+                        + entry.getValue().length())
                 .sum();
     }
 

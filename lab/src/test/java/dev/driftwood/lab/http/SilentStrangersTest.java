@@ -102,18 +102,22 @@ class SilentStrangersTest {
             throws IOException, GeneralSecurityException {
         String head = "POST /box HTTP/1.1\r\nHost: localhost\r\nContent-Type: " + FORM_TYPE + "\r\nContent-Length: ";
         String form = signedFields() + part("file", "x".repeat(70_000));
-        await().atMost(Duration.ofMinutes(1)).pollDelay(Duration.ZERO).pollInterval(Duration.ofSeconds(2)).pollInSameThread().until(() -> {
-            for (Socket stranger : strangers) {
-                if (stranger.getInputStream().available() > 0) {
-                    return true;
-                }
-            }
-            // None has been refused yet, so there is still room.
-            for (int i = 0; i < 150; i++) {
-                connect(head + "9999999\r\n\r\n" + form);
-            }
-            return false;
-        });
+        await().atMost(Duration.ofMinutes(1))
+                .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofSeconds(2))
+                .pollInSameThread()
+                .until(() -> {
+                    for (Socket stranger : strangers) {
+                        if (stranger.getInputStream().available() > 0) {
+                            return true;
+                        }
+                    }
+                    // None has been refused yet, so there is still room.
+                    for (int i = 0; i < 150; i++) {
+                        connect(head + "9999999\r\n\r\n" + form);
+                    }
+                    return false;
+                });
 
         assertThat(owner.put("box/another", new byte[1 << 20]).status()).isEqualTo(200);
         String whole = form + "--edge--\r\n";

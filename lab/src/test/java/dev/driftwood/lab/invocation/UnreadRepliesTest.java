@@ -89,7 +89,8 @@ class UnreadRepliesTest {
         "GET, /metrics, 10, 1",
         "GET, /console, 10, 1"
     })
-    void noNodeRunsOutOfMemoryAndOthersAreStillServed(String method, String target, int oneByOne, int pipelined) throws IOException {
+    void noNodeRunsOutOfMemoryAndOthersAreStillServed(String method, String target, int oneByOne, int pipelined)
+            throws IOException {
         String request = "%s %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s\r\n"
                 .formatted(method, target, owner.token(), method.equals("POST") ? "Idempotency-Key: large\r\n" : "");
         for (int i = 0; i < CONNECTIONS; i++) {
