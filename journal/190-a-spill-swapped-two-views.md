@@ -30,6 +30,9 @@ The guest `self_check` takes seeded random steps with views, windows, files, dee
   moves, forks and sharing. Nothing shows dry runs and hedges to a client, so it only creates the conditions for those.
 - `ViewsTest.aRunThatIsCapturedBetweenTwoRefetchesGoesOnWithTheSecond` fails without the fix. `EffectsTest` shows the check itself.
 
+The first reproduction now gives 713 successes, none wrong. A wider one, with a model of every result, gives 334 successes and 775 outputs,
+none wrong, beside 12 calls that timed out.
+
 ## Cost
 
 Views that were back when a run was spilled are ordinary memory afterwards, and travel at later moves. Each write's bytes are copied

@@ -18,6 +18,8 @@ The fingerprint is SHA-256 (`Views`). The fingerprints are now charged to the fu
 `ViewsTest.anUploadCannotHideTheEditsThatAFunctionMakesToIt` places its `<` by the product of the two generators. Without the fix
 the function prints `unsafe`.
 
+The first reproduction now saves the sanitised text.
+
 ## Cost
 
 A view is hashed when it is mapped or fetched again, and when its run is captured, and SHA-256 is several times slower than two CRCs.

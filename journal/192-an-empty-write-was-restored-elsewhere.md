@@ -19,6 +19,8 @@ An empty range overlaps nothing (`Range.overlaps`). A run that is restored at an
 `ViewsTest.anEmptyWriteFromInsideAViewIsRestoredAsThatWrite` fails without the fix. `self_check` makes such writes too, and its
 tests count them.
 
+The first reproduction now ends after three lines of trace.
+
 ## Cost
 
 None.

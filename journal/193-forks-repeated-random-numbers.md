@@ -17,6 +17,8 @@ for a caller that takes over a shared prefix. Advancing the parent's state would
 
 `ForkTest.noTwoTasksDrawTheSameRandomNumbersEvenInDifferentForks` fails without the fix.
 
+The first reproduction now writes six outputs, and six exist.
+
 ## Cost
 
 A task draws other numbers from the same seed than it did before.

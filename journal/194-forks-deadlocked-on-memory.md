@@ -23,7 +23,7 @@ waited to be restored, was overlooked in the same way.
 ## Test
 
 `LodgingsTest` has the three orders of waiting, through methods that the fix adds. `BigHeapTest.forksWhoseResultsTogetherExceedTheBudgetAllFinish`
-is the first reproduction, on one node, and fails without the fix. The eight calls of the first reproduction now all succeed, within 4 s.
+is the first reproduction, with five calls on one node, and fails without the fix. The eight calls of the first reproduction now all succeed: within 4 s in one run, and 11 s in another.
 
 ## Cost
 

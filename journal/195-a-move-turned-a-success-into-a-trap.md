@@ -22,6 +22,8 @@ A saved stack could be only 8 MiB, and that was noticed only while it was being 
 
 `DeepStackTest` has a recursion that succeeds either way, and one that traps either way. Both fail without the fix.
 
+The first reproduction now succeeds either way.
+
 ## Cost
 
 Each function that may pause does one addition, and one store before each call that may pause. This was not measured. Prepared modules have

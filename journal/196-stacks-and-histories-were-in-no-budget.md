@@ -23,7 +23,12 @@ A thread's stack stayed resident for as long as the thread lived. A history was 
 `DeepStackTest` shows that a paused stack and a running one are charged, and that a thread does not keep its pages. All three fail without
 the fix. `HistoryMemoryTest` shows the charge for a history, through a method that the fix adds.
 
+In the first reproduction the node now lives, with no `OutOfMemoryError`, and peaks at 852 MiB.
+
 ## Cost
 
 A deep function may now wait for memory, be spilled or be evicted. One that recurses beyond 256 KiB faults its stack in again at each
 turn. Native code has a new format.
+
+In the first reproduction, admission still accepts far more of these calls than fit at once. 23 succeeded and 126 failed as `timed_out`,
+where 637 had succeeded before while the heap ran out. Why so few finish was not looked into.

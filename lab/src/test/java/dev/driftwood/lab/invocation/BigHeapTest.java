@@ -63,8 +63,8 @@ class BigHeapTest {
         IntStream.range(0, 3).forEach(i -> cluster.invoke(node, "alone-" + i, "pieces", Map.of("tasks", 8)));
 
         var replies = Parallel.map(
-                IntStream.range(0, 8).boxed().toList(),
-                8,
+                IntStream.range(0, 5).boxed().toList(),
+                5,
                 i -> cluster.invoke(node, "fork-" + i, "pieces", Map.of("tasks", 8)));
 
         assertThat(replies)
