@@ -1,0 +1,31 @@
+# 171. A candidate on a full disk never stood again, and other refused writes stopped the node
+
+## How it showed
+
+After a full disk had been emptied, 14 of 48 objects still gave 503 while every node's health was 200. A log or a table that met a full disk
+stopped its node, which could not start again until there was room.
+
+## Cause
+
+When Ratis cannot save a candidate's term, it ends the election and leaves the server a candidate without a timer. We looked for an unsaved term only when
+a message came in. Every other failed write was fatal.
+
+## Fix
+
+One rule covers the vote, the log and the state. If the disk refuses a write for want of space, inodes or quota, or because it is read-only (`OutOfRoom`),
+that replica falls silent at once, is closed, and is opened again from its files when the disk takes writes. That is tried once a second. The silence matters: Ratis keeps a
+term or an entry that it failed to save, and would acknowledge it if it were sent again. What the replica had promised is checked when it
+reopens. A node that has run before, and starts on a full disk, waits for room to open its replicas.
+
+## Test
+
+`OutOfRoomTest` has a vote that cannot be saved, a log without room and a state that cannot be flushed. Each fails on the old code. The first
+reproduction now reads all 48 objects.
+
+Outside the suite, one of three to five real nodes was run with a library that failed each kind of call on each kind of file once: creations, writes, syncs, renames, links and new folders. That
+covered its first start, uploads, splits, moves and snapshots. With `ENOSPC` there were 222 such failures and 47 restarts, most of them for a failed sync. No replica was discarded, and all 2,012 saved objects were read back.
+SWEEP5Only the first call of each kind fails, and the run takes too long for the suite.
+
+## Cost
+
+A closed replica serves no reads. A failed sync of an object's file or of a witness's record still stops the node, and so does a full disk at its very first start.
