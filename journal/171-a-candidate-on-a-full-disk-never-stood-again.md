@@ -24,7 +24,7 @@ reproduction now reads all 48 objects.
 
 Outside the suite, one of three to five real nodes was run with a library that failed each kind of call on each kind of file once: creations, writes, syncs, renames, links and new folders. That
 covered its first start, uploads, splits, moves and snapshots. With `ENOSPC` there were 222 such failures and 47 restarts, most of them for a failed sync. No replica was discarded, and all 2,012 saved objects were read back.
-SWEEP5Only the first call of each kind fails, and the run takes too long for the suite.
+Only the first call of each kind fails, and the run takes too long for the suite.
 
 ## Cost
 

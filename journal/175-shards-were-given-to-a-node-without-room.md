@@ -22,4 +22,4 @@ keeps a repair that nobody else can take. A newcomer no longer makes its shard s
 ## Cost
 
 A shard stays at two copies while every node that could take it is below its reserve, even one that still has the shard's files. Uploads can fail until the roll call has noticed,
-and the map's group must be up for that. The roll call's messages have new fields.
+and the map's group must be up for that. A newcomer that is sent the same state again and again counts as making progress. The roll call's messages have new fields.

@@ -23,3 +23,8 @@ Both first reproductions now pass.
 
 Such a shard refuses writes with 507. The full voter must still take what it has missed before a new leader can serve, on its 16 MiB of ballast. If
 it has missed more than fits, or its ballast is gone, reads wait for room or for the third holder. The status has one more state, and is a roll call old.
+
+## What stays open
+
+That last wait is a known issue in the README, and `OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` shows it. A fix would let a new leader
+serve reads before its first entry is committed, when it knows that all before it are. That was not tried.

@@ -12,18 +12,19 @@ that a stalled append holds, and Ratis and RocksDB have more such locks. Reads o
 ## Fix
 
 The replica here is asked on a thread of its own, and given up on like any other (`Router`). A reader of a file waits until its deadline, and
-turns to another holder once its own disk has fallen far behind. A read that is given up on can no longer write to the caller's buffer. A cached copy is waited for 1 s.
+turns to another holder once its own disk has fallen far behind. A read that is given up on can no longer write to the caller's buffer. A cached copy is waited for 1 s. An upload's spool is written by threads of
+the node (`DiskWriters`), so an upload at a frozen disk gets 503 in time.
 
 ## Test
 
 `OutOfRoomTest.aReadAtAReplicaThatItsDiskHoldsUpIsAnsweredByAnother` and `ShelfTest.aReadAtAStalledDiskEndsAtItsDeadlineAndLeavesTheBufferAlone` each fail without their fix.
-CASEF4
+So does `FrozenDiskTest`. The first reproduction, run with the JVM engine, now leaves none of its 600 gets unanswered.
 
 One case of `StalledDiskTest` had a single get wait for as long as the disk was stalled. It now asks again after a 503.
 
 ## Cost
 
-Each query or command for a replica on the same node starts a virtual thread. That was not measured.
+Each query or command for a replica on the same node starts a virtual thread, and each step of an upload changes threads. Neither was measured.
 
-A call into the kernel or RocksDB that blocks is still not interrupted, where a request makes it on its own thread: opening a file, writing an upload's spool, and
+A call into the kernel or RocksDB that blocks is still not interrupted, where a request makes it on its own thread: opening a file to read it, and
 looking up the layout of an open version in the table here. No run has shown those to hang.

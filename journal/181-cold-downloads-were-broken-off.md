@@ -15,7 +15,7 @@ disk are read into the page cache first. Giving it 30 s instead would have broug
 
 ## Test
 
-`DownloadsTest.aShortDownloadWhoseBytesAreLateDoesNotBegin` fails without the fix. CASE10
+`DownloadsTest.aShortDownloadWhoseBytesAreLateDoesNotBegin` fails without the fix. The first reproduction now gives 23 whole downloads and 67 refusals.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.driftwood.testing.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -141,6 +142,20 @@ class OutOfRoomTest {
 
             assertThat(cluster.node(1).items()).containsExactly("saved", "more");
             assertThat(full.groups().holding().isShortOfRoom()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A disk without a free byte elects no leader that can serve", with = "Cannot read from")
+    void aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte() throws Exception {
+        Path disk = Files.createDirectory(folder.resolve("n2"));
+        mountDisk(disk, "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(disk);
+            cluster.node(0).stop();
+
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
+                    .isEqualTo("saved");
         }
     }
 

@@ -36,7 +36,10 @@ public final class DiskSpace {
         demand(bytes.remaining());
         try {
             for (long at = position; bytes.hasRemaining(); ) {
-                at += channel.write(bytes, at);
+                // Each thread keeps a native buffer as large as the largest array that it has written.
+                int count = channel.write(bytes.slice(bytes.position(), Math.min(bytes.remaining(), CheckedFile.STEP_BYTES)), at);
+                bytes.position(bytes.position() + count);
+                at += count;
             }
         } catch (IOException failure) {
             // Java has no type for ENOSPC, so look at the disk again.

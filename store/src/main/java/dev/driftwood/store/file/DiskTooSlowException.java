@@ -6,22 +6,22 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A reader has stopped waiting for the disk. That says nothing against the file. */
+/** A reader or a writer has stopped waiting for the disk. That says nothing against the file. */
 public final class DiskTooSlowException extends IOException {
 
     private DiskTooSlowException() {
-        super("the disk did not deliver in time");
+        super("the disk did not answer in time");
     }
 
-    /** Waits for a read to end, however it ends, and asks for more patience each time that runs out. */
-    static void unlessDone(CompletableFuture<?> read, Supplier<Deadline> patience) throws DiskTooSlowException {
+    /** Waits for the work to end, however it ends, and asks for more patience each time that runs out. */
+    static void unlessDone(CompletableFuture<?> work, Supplier<Deadline> patience) throws DiskTooSlowException {
         try {
-            while (!read.isDone()) {
+            while (!work.isDone()) {
                 Deadline until = patience.get();
                 if (until.hasPassed()) {
                     throw new DiskTooSlowException();
                 }
-                var _ = Alarms.await(read, until);
+                var _ = Alarms.await(work, until);
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

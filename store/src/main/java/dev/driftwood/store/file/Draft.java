@@ -3,6 +3,8 @@ package dev.driftwood.store.file;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.function.Supplier;
+import dev.driftwood.cluster.Deadline;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,6 +32,22 @@ public final class Draft implements AutoCloseable {
     public void append(ByteBuffer bytes) throws IOException {
         space.write(channel, bytes.duplicate(), length);
         length += bytes.remaining();
+    }
+
+    /**
+     * The same for a request, which must end in time even if the disk has stalled.
+     *
+     * @throws DiskTooSlowException after which this draft may only be closed
+     */
+    public void append(ByteBuffer bytes, Supplier<Deadline> patience) throws IOException {
+        ByteBuffer own = bytes.duplicate();
+        var _ = DiskWriters.run(
+                () -> {
+                    append(own);
+                    return own;
+                },
+                patience,
+                _ -> {});
     }
 
     /** Fills {@code into}, unchecked. It has a channel of its own, because an interrupt closes the one in use. */

@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.function.Supplier;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.load.DiskLoad;
 import dev.driftwood.cluster.map.ShardId;
@@ -118,6 +120,11 @@ public final class Shelf {
 
     public Draft draft() throws IOException {
         return new Draft(unusedPath(), space);
+    }
+
+    /** For a request. See {@link Draft#append(ByteBuffer, Supplier)}. */
+    public Draft draft(Supplier<Deadline> patience) throws IOException {
+        return DiskWriters.run(this::draft, patience, Draft::close);
     }
 
     public SparseFile sparse(StoredFile file) throws IOException {

@@ -1,5 +1,6 @@
 package dev.driftwood.store.write;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
@@ -63,13 +64,13 @@ final class Spool implements AutoCloseable {
         return sums.size();
     }
 
-    void append(ByteBuffer bytes) throws IOException {
+    void append(ByteBuffer bytes, Supplier<Deadline> patience) throws IOException {
         sums.add(bytes);
-        publish(store(bytes, false));
+        publish(store(bytes, false, patience));
     }
 
-    void finish() throws IOException {
-        publish(store(sums.trailer(), true));
+    void finish(Supplier<Deadline> patience) throws IOException {
+        publish(store(sums.trailer(), true, patience));
     }
 
     /** The draft, if all that has been written is in it. */
@@ -110,11 +111,11 @@ final class Spool implements AutoCloseable {
         notifyAll();
     }
 
-    private Written store(ByteBuffer bytes, boolean last) throws IOException {
+    private Written store(ByteBuffer bytes, boolean last, Supplier<Deadline> patience) throws IOException {
         Written before = written;
         try {
             if (diskFull.isEmpty()) {
-                draft.append(bytes);
+                draft.append(bytes, patience);
                 return new Written(before.onDisk() + bytes.remaining(), ByteString.EMPTY, last);
             }
         } catch (DiskFullException full) {

@@ -1,5 +1,6 @@
 package dev.driftwood.store.write;
 
+import java.util.function.Supplier;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
@@ -35,6 +36,9 @@ final class Upload implements AutoCloseable {
     /** After a standstill this long, the holders may no longer be the ones that the file is going to. */
     private static final Duration ROSTER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+    /** A disk is not given up on sooner, even by an upload that has no time left. */
+    private static final Duration LEAST_PATIENCE_WITH_THE_DISK = Duration.ofSeconds(1);
+
     private final Uploads node;
     private final KeyHash key;
     private final Patience patience;
@@ -50,7 +54,7 @@ final class Upload implements AutoCloseable {
         this.patience = patience;
         this.ticket = ticket;
         try {
-            this.spool = new Spool(node.shelf().draft(), ticket, node.memory());
+            this.spool = new Spool(node.shelf().draft(forTheDisk(patience)), ticket, node.memory());
         } catch (IOException failure) {
             throw cannotSpool(failure);
         }
@@ -63,7 +67,7 @@ final class Upload implements AutoCloseable {
 
     void append(ByteBuffer bytes) {
         try {
-            spool.append(bytes);
+            spool.append(bytes, forTheDisk(patience));
         } catch (IOException failure) {
             throw cannotSpool(failure);
         }
@@ -72,7 +76,7 @@ final class Upload implements AutoCloseable {
 
     void finish() {
         try {
-            spool.finish();
+            spool.finish(forTheDisk(patience));
         } catch (IOException failure) {
             throw cannotSpool(failure);
         }
@@ -151,6 +155,11 @@ final class Upload implements AutoCloseable {
 
     private boolean hasQuorum(Predicate<Courier> condition) {
         return Quorum.isMet(roster, holder -> couriers.containsKey(holder) && condition.test(couriers.get(holder)));
+    }
+
+    private static Supplier<Deadline> forTheDisk(Patience patience) {
+        Deadline least = Deadline.after(LEAST_PATIENCE_WITH_THE_DISK);
+        return () -> least.hasPassed() ? patience.deadline() : least;
     }
 
     private static StoreException cannotSpool(IOException failure) {

@@ -42,8 +42,8 @@ class CourierTest {
                 deadlineAtEachSeal.add(patience.deadline().nanoTime());
                 return reply(deadlineAtEachSeal.size() < 3 ? Status.NO_SOUND_COPY : Status.DONE);
             });
-            spool.append(ByteBuffer.allocate(4 << 20));
-            spool.finish();
+            spool.append(ByteBuffer.allocate(4 << 20), () -> Deadline.after(Duration.ofMinutes(1)));
+            spool.finish(() -> Deadline.after(Duration.ofMinutes(1)));
 
             Courier.start(spool, new Destination.There(transport, HOLDER), TICKET, patience, 0)
                     .awaitEnd(Deadline.after(MINUTE));
