@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.testing.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -12,6 +11,7 @@ import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,6 @@ package dev.driftwood.store.file;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.util.function.Supplier;
 import dev.driftwood.cluster.Deadline;
 import java.io.EOFException;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /**
  * A file in the making: its content, and then its {@link BlockSums}. One thread appends, and any may read. Closing it

@@ -1,6 +1,5 @@
 package dev.driftwood.store.write;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A file that one thread writes while couriers follow it, each at its own pace. Because what a courier has yet to send

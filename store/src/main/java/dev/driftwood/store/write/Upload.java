@@ -1,6 +1,5 @@
 package dev.driftwood.store.write;
 
-import java.util.function.Supplier;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
