@@ -68,7 +68,8 @@ class EditedClipsTest {
 
     @Test
     void anEditMayBeginOnAFrameThatIsStoredAfterTheNextKeyframe() {
-        bench.ffmpeg(COUNTING + "-c:v libx265 -x265-params " + GROUPS + ":keyint=50:log-level=none:pools=none long.mp4");
+        bench.ffmpeg(
+                COUNTING + "-c:v libx265 -x265-params " + GROUPS + ":keyint=50:log-level=none:pools=none long.mp4");
         bench.derive("long.mp4", "edited", file -> Forgery.mp4Showing(file, 49, 10));
         assertShows("edited", 0, 49);
     }
