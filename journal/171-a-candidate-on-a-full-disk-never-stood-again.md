@@ -24,6 +24,8 @@ reproduction now reads all 48 objects.
 
 Outside the suite, one of three to five real nodes was run with a library that failed each kind of call on each kind of file once: creations, writes, syncs, renames, links and new folders. That
 covered its first start, uploads, splits, moves and snapshots. With `ENOSPC` there were 222 such failures and 47 restarts, most of them for a failed sync. No replica was discarded, and all 2,012 saved objects were read back.
+With `EIO` it was run to its end three times, and discarded nothing. The first run's reads failed because an injected failure had stopped the node that was asked. In the second, one
+read of 1,867 failed twice while that node was restarting, and its reply was not kept. The third asked again until it had an answer: it saw one 503, and read back all 1,371 objects.
 Only the first call of each kind fails, and the run takes too long for the suite.
 
 ## Cost
