@@ -37,3 +37,8 @@ none wrong, beside 12 calls that timed out.
 
 Views that were back when a run was spilled are ordinary memory afterwards, and travel at later moves. Each write's bytes are copied
 and compared once more when its answer arrives. Neither was measured.
+
+## What was tried against it
+
+A second reader traced captures between the effects of one file call, with views left behind, and found no order in which a restored run asks
+for something else. That was by reading only.

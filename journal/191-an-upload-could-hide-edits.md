@@ -24,3 +24,7 @@ The first reproduction now saves the sanitised text.
 
 A view is hashed when it is mapped or fetched again, and when its run is captured, and SHA-256 is several times slower than two CRCs.
 This was not measured. The fingerprints take 32 bytes a page in place of 8. `dw_read` is not affected, and no shipped function maps.
+
+## What was tried against it
+
+A second reader checked which pages are compared, and that replaced views lose their fingerprints, and found nothing.

@@ -24,3 +24,7 @@ The first reproduction now ends after three lines of trace.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader checked the new rule for overlaps where views use it, and found nothing.

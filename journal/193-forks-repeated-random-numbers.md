@@ -22,3 +22,7 @@ The first reproduction now writes six outputs, and six exist.
 ## Cost
 
 A task draws other numbers from the same seed than it did before.
+
+## What was tried against it
+
+A second reader checked that the fork's number is the same after a move and in a replay, and found nothing.

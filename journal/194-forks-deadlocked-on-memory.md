@@ -29,3 +29,7 @@ is the first reproduction, with five calls on one node, and fails without the fi
 
 An evicted fork loses its tasks' work, and its home starts it again after 1.5 s. Results now leave 15% of the budget to small functions, as
 heaps do. A result is still in no budget between its arrival and its parent's taking it, which is at most eight for each fork.
+
+## What was tried against it
+
+A second reader went through the order of eviction and the handing over of results, and found nothing. No further load was run.

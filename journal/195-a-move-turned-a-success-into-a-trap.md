@@ -28,3 +28,7 @@ The first reproduction now succeeds either way.
 
 Each function that may pause does one addition, and one store before each call that may pause. This was not measured. Prepared modules have
 a new format. A stack that would take over 16 MiB to save now traps at such a call even if it would not have paused.
+
+## What was tried against it
+
+A second reader checked that the count starts from zero at each turn and is worked out again while rewinding, and found nothing.

@@ -32,3 +32,8 @@ turn. Native code has a new format.
 
 In the first reproduction, admission still accepts far more of these calls than fit at once. 23 succeeded and 126 failed as `timed_out`,
 where 637 had succeeded before while the heap ran out. Why so few finish was not looked into.
+
+## What was tried against it
+
+A second reader checked that the pages given back lie within a guest thread's stack for both engines, and that a refused restore gives its
+prepayment back, and found nothing.

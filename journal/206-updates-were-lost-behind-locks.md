@@ -37,3 +37,9 @@ In the first reproduction, the counter now equals the successes for all four pro
 A continuation carries 20 to 60 bytes for each file read, and 8 for each lock. Removing a lock or a folder saves the other changed files, so a
 program that does that often beside a large open file can reach `write_limit`, and such a file is no longer dropped whole if the program fails.
 A program that has made any folder or `O_EXCL` file, and then reads and replaces a file, gets `conflict` in a race where the last used to win.
+
+## What was tried against it
+
+A second reader found [two lost updates](311-a-stale-look-under-a-lock-lost-an-update.md), and that rule 3
+[could save half a transaction](312-another-locks-release-saved-half-a-transaction.md). A program that writes what it computed under an earlier
+lock is wrong on one machine too, so that was left.

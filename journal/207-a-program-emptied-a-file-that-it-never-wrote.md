@@ -22,3 +22,7 @@ keeps its bytes.
 ## Cost
 
 None that we know of.
+
+## What was tried against it
+
+A second reader went through the other look-ups of a file that is due, and found nothing.

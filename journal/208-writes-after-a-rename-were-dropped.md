@@ -23,3 +23,7 @@ with it, so an edit that rests on the older version is a `conflict`.
 ## Cost
 
 None that we know of.
+
+## What was tried against it
+
+A second reader went through renames with several descriptors, and onto a file that was read under a lock, and found nothing.

@@ -24,3 +24,7 @@ Closing any descriptor that could write the file makes it due.
 
 A file with several descriptors may be saved more often. If an attempt is lost just after such a save, and its replay gets further in the same
 CPU time and renames that file, the invocation fails as `replay_diverged` and not as `cpu_limit`.
+
+## What was tried against it
+
+A second reader confirmed by reading that a replay can diverge, as the cost says. It needs a rename or removal of the last closed file, near the limit.

@@ -26,3 +26,8 @@ The former was seen to fail without the fix. Neither runs SQLite itself.
 
 Homes have a new row and a new command. A failed invocation's empty folders are removed even if they were no locks. Its failure lists their
 making, and not their removal, which is home's doing and comes afterwards.
+
+## What was tried against it
+
+A second reader found that this broke the finality of a failure, and deleted folders that were no locks.
+[Journal 310](310-a-lock-was-deleted-after-its-failure.md) replaces the fix and its tests.

@@ -22,3 +22,7 @@ fix. The first reproduction now lists the whole key.
 ## Cost
 
 A listing is `rejected` if a long key has so many NULs that its spelling passes 1,100 bytes.
+
+## What was tried against it
+
+A second reader read the spelling in both directions, and found nothing.

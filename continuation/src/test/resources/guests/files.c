@@ -209,6 +209,41 @@ static void edit_unread_after_locking_again(void) {
   CHECK(mkdir("/b/lock", 0777) == 0 && fstat(file, &facts) == 0 && pwrite(file, &byte, 1, 0) == 1);
 }
 
+/* On one machine these three would see what the other wrote, since they look only once they have the lock. */
+static void replace_after_a_stale_size(void) {
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0 && fstat(file, &facts) == 0);
+  if (facts.st_size <= 3) put("/b/data", "first");
+  CHECK(rmdir("/b/lock") == 0);
+}
+
+static void append_after_a_stale_size(void) {
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  int offset = (int)lseek(file, 0, SEEK_END), log = open("/b/data", O_WRONLY | O_APPEND | O_CREAT);
+  CHECK(dprintf(log, "this is at %d", offset) > 0 && close(log) == 0 && rmdir("/b/lock") == 0);
+}
+
+static void edit_after_a_stale_read_and_a_fresh_one(void) {
+  char byte, all[20];
+  int reader = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0 && read(reader, &byte, 1) == 1);
+  int file = open("/b/data", O_RDWR);
+  byte++;
+  CHECK(read(file, all, sizeof all) > 0 && pwrite(file, &byte, 1, 0) == 1 && rmdir("/b/lock") == 0);
+}
+
+/* As SQLite does in a long transaction, while another connection queries another database. */
+static void fail_after_releasing_another_lock(void) {
+  int file = open("/b/data", O_RDWR);
+  CHECK(mkdir("/b/data.lock", 0777) == 0 && write(file, "ha", 2) == 2);
+  CHECK(mkdir("/b/other.lock", 0777) == 0 && rmdir("/b/other.lock") == 0);
+  abort();
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -291,7 +326,13 @@ static void lock_by_folder(void) {
 }
 
 static void fail_under_a_lock(void) {
-  CHECK(mkdir("/counters/abandoned", 0777) == 0);
+  CHECK(mkdir("/counters/plain", 0777) == 0 && mkdir("/counters/abandoned.lock", 0777) == 0);
+  abort();
+}
+
+static void fail_after_saving_under_a_lock(void) {
+  CHECK(mkdir("/counters/saved.lock", 0777) == 0);
+  put("/counters/saved", "half");
   abort();
 }
 
@@ -396,7 +437,9 @@ int main(int argc, char **argv) {
                CASE(files_without_folders), CASE(write_under_an_open_lock),
                CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
-               CASE(replace_without_a_lock), CASE(fail_under_a_lock),
+               CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_saving_under_a_lock),
+               CASE(fail_after_releasing_another_lock),
+               CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
                CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),

@@ -110,13 +110,16 @@ public sealed interface Effect {
             assert !isBlind || condition instanceof Condition.Always : "a condition's result is always seen";
         }
 
+        /** SQLite locks a file by making the folder whose key is the file's and this. */
+        public static final String LOCK_SUFFIX = ".lock/";
+
         public Write(String key, ByteString bytes, Condition condition) {
             this(key, bytes, condition, Optional.empty(), false);
         }
 
-        /** Whether it is what {@code mkdir} writes. */
-        public boolean makesFolder() {
-            return key.endsWith("/") && bytes.isEmpty() && condition instanceof Condition.IfAbsent;
+        /** Whether it is what {@code mkdir} writes for a folder that is named as SQLite names its locks. */
+        public boolean takesLock() {
+            return key.endsWith(LOCK_SUFFIX) && bytes.isEmpty() && condition instanceof Condition.IfAbsent;
         }
     }
 

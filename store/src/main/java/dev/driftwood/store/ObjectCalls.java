@@ -51,9 +51,6 @@ public interface ObjectCalls {
      */
     WriteResult write(Mutation mutation, WriteId id, long mark, Deadline deadline);
 
-    /** Deletes the object if that is still its version. No version is used twice, so a repeat changes nothing. */
-    void deleteIfVersion(ObjectName name, long version, Deadline deadline);
-
     boolean bucketExists(String bucket, Deadline deadline);
 
     /** Changes no object. Returns nothing if the bucket takes no writes. */

@@ -56,11 +56,6 @@ public interface ObjectStore extends ObjectCalls {
     /** Aborts the upload unless it has ended, and returns how it ended. */
     WriteResult abortMultipart(MultipartId upload, Deadline deadline);
 
-    @Override
-    default void deleteIfVersion(ObjectName name, long version, Deadline deadline) {
-        var _ = write(new Mutation.Delete(name, new Condition.VersionIs(version)), deadline);
-    }
-
     /**
      * Whether this node has a replica in which the key is absent or has a later version. It asks no other node, so it is
      * only a hint: the replica may be behind.

@@ -120,6 +120,11 @@ final class Inode {
         return pin == null && change == Change.APPENDED;
     }
 
+    /** Whether it will be saved only if nobody else has written it. */
+    boolean isEdited() {
+        return change == Change.EDITED;
+    }
+
     boolean isAppending() {
         return change == Change.APPENDED;
     }

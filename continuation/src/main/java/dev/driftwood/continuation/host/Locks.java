@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.host;
 
+import dev.driftwood.continuation.Effect;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -16,7 +17,8 @@ import java.util.SequencedSet;
  *   <li><b>A write is conditional on the version that was read,</b> if it changes the file in place or the file was read
  *       under a lock. See {@link ReadSet}. So a name that was wrongly taken for a lock loses nothing, and nor does a
  *       descriptor that is open only for reading and keeps its version.
- *   <li><b>What was written under a lock is saved before the lock is released.</b>
+ *   <li><b>What was written under a lock is saved before the lock is released.</b> Only an edit that is still under a lock
+ *       which is named after its file waits for that one. It is conditional, so it loses nothing either.
  * </ol>
  */
 final class Locks {
@@ -56,8 +58,15 @@ final class Locks {
         if (key.endsWith("/") || held.contains(FileStatus.numberOf(key))) {
             environment.inodes.stored().stream()
                     .filter(inode -> inode.hasUnsavedChanges() && !inode.name.equals(key))
+                    .filter(inode -> !staysUnderItsOwnLock(inode, key))
                     .forEach(environment.writeBehind::saveNow);
         }
+    }
+
+    /** Saving a database in mid-transaction would show half of that to readers, and leave it so after a failure. */
+    private boolean staysUnderItsOwnLock(Inode inode, String released) {
+        String own = inode.name + Effect.Write.LOCK_SUFFIX;
+        return inode.isEdited() && !own.equals(released) && held.contains(FileStatus.numberOf(own));
     }
 
     void release(String key) {

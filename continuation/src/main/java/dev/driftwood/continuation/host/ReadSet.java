@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * looked at it, and has read again the bytes that it had read before. If it has released the lock that it read them under and
  * has taken that again, any read will do, since it knows that they may have changed. SQLite, for one, reads its header without a
  * lock and again under each, and of its other pages only those that it needs.
+ *
+ * <p>Nothing excuses what it was shown of an older version while it held a lock, be it only the size. On one machine that would
+ * have been current, so a correct program may rely on it whatever else it reads.
  */
 final class ReadSet {
     private static final int HEAP_BYTES_OF_A_FILE = 256;
@@ -43,8 +46,14 @@ final class ReadSet {
         }
         if (read.getVersion() != pin.version()) {
             read.setVersion(pin.version()).setStaleFrom(read.getFrom()).setStaleTo(Math.min(read.getTo(), pin.size()));
+            read.setMisled(read.getMisled() || read.getUnverified());
         }
+        List<Long> locks = environment.locks.latest(MAX_LOCKS_OF_A_READ);
+        boolean isLocked = !locks.isEmpty();
         if (length == 0) {
+            if (isLocked && wasPinnedBeforeLock) {
+                read.setUnderLock(true).setUnverified(true);
+            }
             return;
         }
         if (read.getRelocked()) {
@@ -56,8 +65,6 @@ final class ReadSet {
         } else if (end >= read.getStaleTo()) {
             read.setStaleTo(Math.min(read.getStaleTo(), offset));
         }
-        List<Long> locks = environment.locks.latest(MAX_LOCKS_OF_A_READ);
-        boolean isLocked = !locks.isEmpty();
         boolean isStillUnverified = read.getUnverified() && !isCurrent(read, pin.version());
         read.setFrom(read.getTo() == 0 ? offset : Math.min(read.getFrom(), offset))
                 .setTo(Math.max(read.getTo(), end))
@@ -145,11 +152,11 @@ final class ReadSet {
     }
 
     void noteAllLocksReleased() {
-        files.values().forEach(read -> read.setUnderLock(false).setUnverified(false));
+        files.values().forEach(read -> read.setUnderLock(false).setUnverified(false).setMisled(false));
     }
 
     private static boolean isCurrent(ReadState.Builder read, long version) {
-        return read.getVersion() == version && read.getStaleFrom() >= read.getStaleTo();
+        return read.getVersion() == version && read.getStaleFrom() >= read.getStaleTo() && !read.getMisled();
     }
 
     private ReadState.@Nullable Builder find(String key) {

@@ -93,7 +93,10 @@ class ConcurrentFilesTest {
                 "edit_after_renaming",
                 "edit_around_an_own_append",
                 "edit_after_other_folders",
-                "edit_unread_after_locking_again"
+                "edit_unread_after_locking_again",
+                "replace_after_a_stale_size",
+                "append_after_a_stale_size",
+                "edit_after_a_stale_read_and_a_fresh_one"
             })
     void anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
@@ -111,6 +114,15 @@ class ConcurrentFilesTest {
         objects.put("b/data", "old".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
+    }
+
+    @Test
+    void releasingOneLockDoesNotSaveHalfAnEditThatIsUnderALockOfItsOwn() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("fail_after_releasing_another_lock"))
+                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
+        assertThat(textOf("b/data")).isEqualTo("old");
     }
 
     /**

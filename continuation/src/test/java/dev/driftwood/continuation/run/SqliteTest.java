@@ -3,16 +3,20 @@ package dev.driftwood.continuation.run;
 import static dev.driftwood.continuation.run.Runs.stdout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.local.LocalRunner.Result;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +88,33 @@ class SqliteTest {
 
         assertThat(stdout(query)).isEqualTo("20000|200010000\n");
         assertThat(query.effects()).noneMatch(Effect.Mutation.class::isInstance);
+    }
+
+    @Test
+    void aRunThatIsLostBeforeItSavesTheDatabaseLeavesOnlyItsLockInTheWay() {
+        stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
+        List<Effect> written = LocalRunner.onGuestThread(() -> {
+            var writes = new ArrayList<Effect>();
+            Step step = sqlite.start(inputs(DATABASE, "update t set n = 7"), Limits.DEFAULT, Supervisor.UNBOUNDED);
+            while (step instanceof Step.Yielded(var effect, var rest)) {
+                if (effect instanceof Effect.Mutation) {
+                    if (DATABASE.equals("/" + effect.key())) {
+                        rest.close();
+                        break;
+                    }
+                    writes.add(effect);
+                }
+                step = rest.resume(objects.answer(effect));
+            }
+            return writes;
+        });
+        assertThat(written).extracting(Effect::key).containsOnly("data/app/main.db.lock/", "data/app/main.db-journal");
+        assertThat(((Effect.Write) written.getFirst()).takesLock()).isTrue();
+
+        var _ = objects.answer(new Effect.Delete("data/app/main.db.lock/", new Condition.Always()));
+
+        assertThat(stdout(run(DATABASE, "update t set n = n + 1; select n from t; pragma integrity_check")))
+                .isEqualTo("1\nok\n");
     }
 
     private Result run(String database, String sql) {

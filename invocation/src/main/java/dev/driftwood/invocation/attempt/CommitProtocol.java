@@ -40,7 +40,7 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
         }
         History history = attempt.history();
         Intent intent = history.intent(mutation.key()).toBuilder()
-                .setMakesFolder(mutation instanceof Effect.Write write && write.makesFolder())
+                .setTakesLock(mutation instanceof Effect.Write write && write.takesLock())
                 .build();
         if (!history.isReplaying()) {
             // An intent has to be settled, so one at a shard that is down would bind the invocation until it returns.

@@ -34,7 +34,7 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         /** @param toAnnounce the ended entry, if its gateway has yet to hear of it */
         record Ended(Optional<Entry> toAnnounce) implements Finish {}
 
-        /** Nothing has changed. Home has taken another step, or could not apply the final write. */
+        /** It has not ended. Home has taken another step, could not apply the final write, or will release a lock first. */
         record Denied() implements Finish {}
     }
 

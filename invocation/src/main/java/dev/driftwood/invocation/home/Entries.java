@@ -7,7 +7,6 @@ import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
@@ -33,14 +32,12 @@ import java.util.stream.StreamSupport;
  *   's' | sequence:8             Entry, unfinished and suspended
  *   'h' | sequence:8 | step:4    Intent, until the invocation ends
  *   'e' | sequence:8             Entry, ended
- *   'l' | version:8 | key        AppliedWrite, a lock of a failed invocation, until it has been released
  * </pre>
  *
  * Scans start from a counter, so that they never wade through deleted keys.
  */
 class Entries {
     private static final ByteString COUNTERS = ByteString.copyFromUtf8("c");
-    private static final ByteString LOCKS = ByteString.copyFromUtf8("l");
     private static final char ACTIVE = 'u';
     private static final char SUSPENDED = 's';
     private static final char ENDED = 'e';
@@ -97,11 +94,6 @@ class Entries {
 
     private Stream<Entry> suspendedEntries(Counters counters) {
         return scan(SUSPENDED, counters.getMark(), counters.getNextSequence());
-    }
-
-    Stream<AppliedWrite> abandonedLocks() {
-        return StreamSupport.stream(view.scanPrefix(LOCKS).spliterator(), false)
-                .map(row -> parse(AppliedWrite.parser(), row.value()));
     }
 
     Optional<Intent> intent(long sequence, int step) {
@@ -232,25 +224,6 @@ class Entries {
             return scan(kind, sequence, end).findFirst().map(Entry::getSequence).orElse(end);
         }
 
-        void abandonLock(AppliedWrite lock) {
-            if (table.get(lockKey(lock)).isEmpty()) {
-                table.put(lockKey(lock), lock.toByteString());
-                countLocks(1);
-            }
-        }
-
-        void forgetLock(AppliedWrite lock) {
-            if (table.get(lockKey(lock)).isPresent()) {
-                table.delete(lockKey(lock));
-                countLocks(-1);
-            }
-        }
-
-        private void countLocks(int more) {
-            Counters counters = counters();
-            save(counters.toBuilder().setAbandonedLocks(counters.getAbandonedLocks() + more));
-        }
-
         void enterPeriod(long period) {
             Counters counters = counters();
             save(counters.toBuilder().setPeriod(Math.max(period, counters.getPeriod())));
@@ -316,10 +289,6 @@ class Entries {
 
     private static ByteString nameKey(String id) {
         return ByteString.copyFromUtf8("n" + id);
-    }
-
-    private static ByteString lockKey(AppliedWrite lock) {
-        return LOCKS.concat(number(lock.getVersion())).concat(lock.getKeyBytes());
     }
 
     private static ByteString keyOf(Entry unfinished) {

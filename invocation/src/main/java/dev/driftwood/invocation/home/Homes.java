@@ -9,7 +9,6 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -129,7 +128,7 @@ public final class Homes {
 
     /**
      * Returns the ended entry, whichever attempt ended it. It returns nothing if the history has left this attempt behind,
-     * or if the final write could not be applied.
+     * if the final write could not be applied, or if home has a lock to release before the invocation fails.
      */
     public Optional<Entry> finish(
             InvocationNumber number, int step, long previousWriteVersion, Ending ending, Optional<FinalWrite> write)
@@ -148,10 +147,13 @@ public final class Homes {
         return commit(number, Command.newBuilder().setClose(close));
     }
 
-    Optional<Entry> fail(InvocationNumber number, long previousWriteVersion) throws HomeUnreachable {
-        var fail =
-                Command.Fail.newBuilder().setSequence(number.sequence()).setPreviousWriteVersion(previousWriteVersion);
-        return entryOf(commit(number, Command.newBuilder().setFail(fail)));
+    /** Returns the entry. It is still closing if it has a lock to release first. */
+    Optional<Entry> fail(Entry closing, long previousWriteVersion) throws HomeUnreachable {
+        var fail = Command.Fail.newBuilder()
+                .setSequence(closing.getSequence())
+                .setPreviousWriteVersion(previousWriteVersion)
+                .setReleases(closing.getReleasesCount());
+        return entryOf(commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail)));
     }
 
     /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
@@ -210,12 +212,6 @@ public final class Homes {
         while (!left.isEmpty()) {
             left = left.subList(left.size() - commit(home, command.apply(left)).getLeft(), left.size());
         }
-    }
-
-    void released(ShardId home, List<AppliedWrite> locks) throws HomeUnreachable {
-        commit(
-                home,
-                Command.newBuilder().setReleased(Command.Released.newBuilder().addAllLocks(locks)));
     }
 
     /** Returns whether more entries have expired than it could drop at once. */

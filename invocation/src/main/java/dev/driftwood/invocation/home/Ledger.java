@@ -49,7 +49,8 @@ import java.util.function.Function;
  *       none will be. A repeat finds the entry ended. The function had run on as if the write were saved, but nothing that
  *       it did since can be seen until then.
  *   <li><b>Closing freezes the history.</b> The last intent is then confirmed or barred at its shard, and only that
- *       result lets the invocation fail. So a failure lists what was applied, and nothing can follow it.
+ *       result lets the invocation fail. So a failure lists what was applied, and nothing can follow it. Before that, home
+ *       may add intents of its own, which delete {@link AbandonedLocks}. Each is settled before the next, like any other.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every write below it is settled, so shards forget
  *       those writes and refuse them. Sequence numbers are never reused, not even when an id is.
  *   <li><b>A send is accepted once,</b> even if a repeat of its command outlives its entry. Each send has a stamp, which is
@@ -109,7 +110,6 @@ final class Ledger {
             case BLOCK -> block(command.getBlock());
             case SUSPEND -> suspend(command.getSuspend());
             case RESUME -> resume(command.getResume());
-            case RELEASED -> released(command.getReleased());
             case EXPIRE -> expire(command.getExpire());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
@@ -227,12 +227,14 @@ final class Ledger {
 
     private Verdict fail(Command.Fail fail) {
         return entries.unfinished(fail.getSequence())
-                .filter(Entry::hasClosing)
+                .filter(entry -> entry.hasClosing() && entry.getReleasesCount() == fail.getReleases())
                 .map(entry -> end(
                         entry,
                         fail.getPreviousWriteVersion(),
                         List.of(),
-                        Ending.newBuilder().setFault(entry.getClosing()).build()))
+                        entry.hasEndingAfterReleases()
+                                ? entry.getEndingAfterReleases()
+                                : Ending.newBuilder().setFault(entry.getClosing()).build()))
                 .orElseGet(() -> show(fail.getSequence()));
     }
 
@@ -305,11 +307,6 @@ final class Ledger {
         return entry.hasSuspension() ? entries.resume(entry.toBuilder().setExcused(entry.getAttempts())) : entry;
     }
 
-    private Verdict released(Command.Released released) {
-        released.getLocksList().forEach(entries::forgetLock);
-        return DENIED;
-    }
-
     private Verdict expire(Command.Expire expire) {
         entries.enterPeriod(expire.getPeriod());
         long lastToDrop = entries.counters().getPeriod() - expire.getPeriodsKept();
@@ -317,6 +314,7 @@ final class Ledger {
         return Verdict.newBuilder().setGranted(isMoreDue).build();
     }
 
+    /** A failure that would leave a lock behind does not end yet. Deleting the lock becomes its next intent. */
     private Verdict end(Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending) {
         Entry.Builder ended = Entry.newBuilder()
                 .setSeries(entry.getSeries())
@@ -337,15 +335,28 @@ final class Ledger {
                         .setVersion(version)
                         .build();
                 ended.addWrites(write);
-                locks.note(write, intents.get(step).getMakesFolder());
+                locks.note(write, intents.get(step).getTakesLock());
             }
         }
-        if (ending.hasFault()) {
-            finalWrites.forEach(write -> locks.note(write, false));
-            locks.all().forEach(entries::abandonLock);
+        Optional<AppliedWrite> lock =
+                ending.hasFault() && finalWrites.isEmpty() ? locks.next(entry.getReleasesList()) : Optional.empty();
+        if (lock.isPresent()) {
+            return verdict(false, intendRelease(entry, lastWriteVersion, lock.get(), ending));
         }
         deliveries.end(entry, ended.addAllWrites(finalWrites));
         return verdict(true, entries.end(entry, ended.build()));
+    }
+
+    private Entry intendRelease(Entry entry, long lastWriteVersion, AppliedWrite lock, Ending ending) {
+        var release = Intent.newBuilder().setKey(lock.getKey()).setPreviousWriteVersion(lastWriteVersion);
+        entries.putIntent(entry.getSequence(), entry.getIntents(), release.build());
+        return entries.update(resumed(entry).toBuilder()
+                .clearBlocked()
+                .setIntents(entry.getIntents() + 1)
+                .setOpenKey(lock.getKey())
+                .addReleases(lock)
+                .setClosing(ending.getFault())
+                .setEndingAfterReleases(ending));
     }
 
     /** The entry, if attempts may still add to its history. */

@@ -7,7 +7,6 @@ import dev.driftwood.cluster.liveness.ShardCircuitBreaker.Status;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Verdict;
@@ -50,7 +49,6 @@ public final class Recovery {
     private static final Duration STALL = AGE_STEP.multipliedBy(4);
 
     private static final int MAX_IN_ONE_COMMAND = 20_000;
-    private static final int MAX_LOCKS_RELEASED_AT_ONCE = 64;
     private static final Logger log = LoggerFactory.getLogger(Recovery.class);
 
     /** Where recovery's new attempts run. */
@@ -101,7 +99,6 @@ public final class Recovery {
     private long agedAt;
     private boolean isAging;
     private boolean isResuming;
-    private boolean isReleasing;
     private long period = -1;
     private long periodSeenAt;
 
@@ -182,9 +179,6 @@ public final class Recovery {
             commitAges();
             resumeThoseWhoseShardAnswers(state.suspended());
             state.active().forEach(invocation -> consider(invocation, state.counters()));
-            if (state.counters().getAbandonedLocks() > 0 && !isReleasing) {
-                releaseLocks(replica);
-            }
         }
     }
 
@@ -262,18 +256,6 @@ public final class Recovery {
             isResuming = true;
             spawn(() -> node.homes().resume(home, sequences), () -> isResuming = false);
         }
-    }
-
-    private void releaseLocks(Replica replica) throws NotApplied {
-        List<AppliedWrite> locks = replica.read(
-                HomeMachine.ID,
-                (view, _) -> new Entries(view)
-                        .abandonedLocks()
-                        .filter(lock -> !node.breaker().isOpen(KeyHash.of(lock.getKey())))
-                        .limit(MAX_LOCKS_RELEASED_AT_ONCE)
-                        .toList());
-        isReleasing = true;
-        spawn(() -> node.closing().release(home, locks), () -> isReleasing = false);
     }
 
     private void commitAges() {

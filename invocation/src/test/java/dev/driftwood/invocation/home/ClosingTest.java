@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
@@ -17,6 +18,8 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.continuation.Condition.IfAbsent;
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;
@@ -26,7 +29,10 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -34,7 +40,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -42,6 +47,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosingTest {
+    private static final Ending FAILURE = Ending.newBuilder()
+            .setFault(Fault.newBuilder().setCode("trap"))
+            .setLog("what it logged")
+            .build();
+
     @Test
     void anInvocationThatItsRevivedHomeNeverSawEndStillEnds() throws HomeUnreachable {
         var homes = new Homes(new OneHome(new Era(0)));
@@ -117,51 +127,143 @@ class ClosingTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theLocksOfAFailedInvocationAreReleasedOnceTheirShardAnswers(boolean isGivenUp) throws Exception {
-        var home = new OneHome(new Era(0));
-        var homes = new Homes(home);
-        var deleted = new ArrayList<String>();
-        var isDown = new AtomicBoolean(true);
-        var store = (ObjectCalls) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("settle")) {
-                        return new WriteResult.Written(5, 0, "");
-                    }
-                    if (isDown.get()) {
-                        throw new StoreException.Unavailable("the lock's shard is down", null);
-                    }
-                    return deleted.add(arguments[0] + " " + arguments[1]);
-                });
-        var closing = new Closing(homes, store);
-        Fault fault = Fault.newBuilder().setCode("timed_out").build();
-        InvocationNumber succeeding = afterMakingFolders(homes, "succeeding");
-        var _ = homes.finish(succeeding, 5, 5, Ending.getDefaultInstance(), Optional.empty());
-        InvocationNumber failing = afterMakingFolders(homes, "failing");
-        var _ = isGivenUp
-                ? closing.giveUp(failing, fault)
-                : homes.finish(
-                        failing, 5, 5, Ending.newBuilder().setFault(fault).build(), Optional.empty());
+    void aFailureWaitsUntilItsLocksAreReleasedAndListsThat(boolean isGivenUp) throws Exception {
+        var locked = new Locked("box/a.lock/", "box/db.lock/");
+        locked.isDown = true;
+        if (isGivenUp) {
+            assertThatThrownBy(locked::giveUp).isInstanceOf(StoreException.Unavailable.class);
+        } else {
+            assertThat(locked.finish(FAILURE)).isEmpty();
+        }
+        locked.review();
+        assertThat(locked.entry().hasEnding()).isFalse();
 
-        recoveryOf(homes, closing, new AtomicLong()).review(home);
-        isDown.set(false);
-        recoveryOf(homes, closing, new AtomicLong()).review(home);
-        recoveryOf(homes, closing, new AtomicLong()).review(home);
+        locked.isDown = false;
+        locked.review();
 
-        assertThat(deleted).containsExactly("failing/db.lock/ 5");
+        assertThat(locked.deleted).containsExactly("box/db.lock/ if 2, step 2", "box/a.lock/ if 1, step 3");
+        assertThat(locked.listed()).containsExactly("box/a.lock/ 1", "box/db.lock/ 2", "box/db.lock/ 102", "box/a.lock/ 103");
+        assertThat(locked.entry().getEnding().getFault()).isEqualTo(FAILURE.getFault());
+        assertThat(locked.entry().getEnding().getLog()).isEqualTo(isGivenUp ? "" : FAILURE.getLog());
+        locked.review();
+        assertThat(locked.deleted).hasSize(2);
     }
 
-    /** Of its three folders, it removes one and writes in another. Each write makes the next version. */
-    private static InvocationNumber afterMakingFolders(Homes homes, String id) throws HomeUnreachable {
-        var request = Request.newBuilder().setId(id).build();
-        var number = InvocationNumber.of(
-                homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
-        List<String> keys = List.of("removed/", "removed/", "out/", "out/file", "db.lock/");
-        for (int step = 0; step < keys.size(); step++) {
-            var intent = Intent.newBuilder().setKey(id + "/" + keys.get(step)).setPreviousWriteVersion(step);
-            var _ = homes.intend(
-                    number, step, intent.setMakesFolder(step % 2 == 0).build());
+    @Test
+    void aLateResultOfTheWriteBeforeAReleaseDoesNotEndTheInvocation() throws Exception {
+        var locked = new Locked("box/db.lock/");
+        Entry closing = locked.homes.close(locked.number, FAILURE.getFault()).getEntry();
+
+        var _ = locked.homes.fail(closing, 1);
+        var _ = locked.homes.fail(closing, 1);
+
+        assertThat(locked.entry().hasEnding()).isFalse();
+        locked.giveUp();
+        assertThat(locked.listed()).containsExactly("box/db.lock/ 1", "box/db.lock/ 101");
+    }
+
+    @Test
+    void aLockThatAnotherHoldsByNowIsTriedOnceAndNotListed() throws Exception {
+        var locked = new Locked("box/db.lock/");
+        locked.isReplaced = true;
+
+        locked.giveUp();
+
+        assertThat(locked.deleted).hasSize(1);
+        assertThat(locked.listed()).containsExactly("box/db.lock/ 1");
+    }
+
+    @Test
+    void aLockIsReleasedIfOnlyItsJournalWasSaved() throws Exception {
+        var locked = new Locked("box/earlier", "box/db.lock/", "box/db-journal");
+
+        locked.giveUp();
+
+        assertThat(locked.deleted).containsExactly("box/db.lock/ if 2, step 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"box/folder/", "box/db.lock/ box/db.lock/", "box/db.lock/ box/db-journal box/db"})
+    void aPlainFolderAndALockThatIsGoneOrGuardsUnfinishedWorkAreLeftAlone(String keys) throws Exception {
+        var locked = new Locked(keys.split(" "));
+
+        assertThat(locked.finish(FAILURE)).isPresent();
+        locked.review();
+
+        assertThat(locked.deleted).isEmpty();
+    }
+
+    @Test
+    void aSuccessKeepsItsLock() throws Exception {
+        var locked = new Locked("box/db.lock/");
+
+        assertThat(locked.finish(Ending.getDefaultInstance())).isPresent();
+        locked.review();
+
+        assertThat(locked.deleted).isEmpty();
+    }
+
+    /** An invocation that has written these keys, each as the next version. A folder's second write removes it. */
+    private static final class Locked {
+        final OneHome home = new OneHome(new Era(0));
+        final Homes homes = new Homes(home);
+        final List<String> deleted = new ArrayList<>();
+        final InvocationNumber number;
+        final int steps;
+        final Closing closing;
+        boolean isDown;
+        boolean isReplaced;
+
+        Locked(String... keys) throws HomeUnreachable {
+            steps = keys.length;
+            var request = Request.newBuilder().setId("id").build();
+            number = InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+            for (int step = 0; step < steps; step++) {
+                var write = new Effect.Write(keys[step], ByteString.EMPTY, new IfAbsent());
+                var intent = Intent.newBuilder()
+                        .setKey(keys[step])
+                        .setPreviousWriteVersion(step)
+                        .setTakesLock(write.takesLock() && List.of(keys).indexOf(keys[step]) == step);
+                var _ = homes.intend(number, step, intent.build());
+            }
+            closing = new Closing(homes, (ObjectCalls) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ObjectCalls.class},
+                    (_, _, arguments) -> arguments[0] instanceof Mutation.Delete delete
+                            ? delete(delete, (WriteId) arguments[1])
+                            : new WriteResult.Written(steps, 0, "")));
         }
-        return number;
+
+        private WriteResult delete(Mutation.Delete delete, WriteId id) {
+            if (isDown) {
+                throw new StoreException.Unavailable("the lock's shard is down", null);
+            }
+            long version = ((Condition.VersionIs) delete.condition()).version();
+            deleted.add(delete.name() + " if " + version + ", step " + id.step());
+            return isReplaced ? new WriteResult.ConditionFailed(true) : new WriteResult.Written(100 + id.step(), 0, "");
+        }
+
+        Optional<Entry> finish(Ending ending) throws HomeUnreachable {
+            return homes.finish(number, steps, steps, ending, Optional.empty());
+        }
+
+        void giveUp() throws HomeUnreachable {
+            assertThat(closing.giveUp(number, FAILURE.getFault())).isPresent();
+        }
+
+        void review() throws NotApplied {
+            recoveryOf(homes, closing, new AtomicLong()).review(home);
+        }
+
+        Entry entry() throws HomeUnreachable {
+            return homes.find("id").orElseThrow();
+        }
+
+        List<String> listed() throws HomeUnreachable {
+            return entry().getWritesList().stream()
+                    .map(write -> write.getKey() + " " + write.getVersion())
+                    .toList();
+        }
     }
 
     private static Recovery recoveryOf(Homes homes, AtomicLong now) {

@@ -67,11 +67,6 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     @Override
-    public void deleteIfVersion(ObjectName name, long version, Deadline deadline) {
-        throw new UnsupportedOperationException("no scripted function makes a folder");
-    }
-
-    @Override
     public boolean bucketExists(String bucket, Deadline deadline) {
         return true;
     }

@@ -1,7 +1,6 @@
 package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Parallel;
@@ -9,6 +8,7 @@ import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import dev.driftwood.testing.ExpectedToFail;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
@@ -80,14 +80,27 @@ class FilesOnAClusterTest {
     }
 
     @Test
-    void theLockOfAFailedInvocationIsReleased() {
-        assertThat(invoke("files", "fail_under_a_lock").errorCode()).isEqualTo("trap");
+    void theLockOfAFailedInvocationIsGoneByThenAndItsFailureListsThat() {
+        InvocationReply reply = invoke("files", "fail_under_a_lock");
 
-        await().atMost(TestCluster.PATIENCE)
-                .until(() -> cluster.client()
-                                .send("GET", "/counters/abandoned/", BodyPublishers.noBody())
-                                .status()
-                        == 404);
+        assertThat(reply.errorCode()).isEqualTo("trap");
+        assertThat(reply.writes())
+                .extracting(InvocationReply.Write::key)
+                .containsExactly("counters/plain/", "counters/abandoned.lock/", "counters/abandoned.lock/");
+        assertThat(statusOf("/counters/abandoned.lock/")).isEqualTo(404);
+        assertThat(statusOf("/counters/plain/")).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A failed invocation can leave a lock behind", with = "the lock is still there")
+    void aLockIsReleasedEvenIfSomethingWasSavedUnderIt() {
+        assertThat(invoke("files", "fail_after_saving_under_a_lock").errorCode()).isEqualTo("trap");
+
+        assertThat(statusOf("/counters/saved.lock/")).withFailMessage("the lock is still there").isEqualTo(404);
+    }
+
+    private static int statusOf(String path) {
+        return cluster.client().send("GET", path, BodyPublishers.noBody()).status();
     }
 
     private static void deploy(String name, String query) {
