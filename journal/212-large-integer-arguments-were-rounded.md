@@ -20,3 +20,7 @@ The first reproduction now prints the exact number.
 ## Cost
 
 The fix is in the SDK's header, so a function has it only once it is built again.
+
+## What was tried against it
+
+A second reader went through the limits of 64 bits, fractions and exponents, and found nothing.
