@@ -3,7 +3,6 @@ package dev.driftwood.store;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.Bucket;
-import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.MultipartId;
 import dev.driftwood.store.object.Mutation;

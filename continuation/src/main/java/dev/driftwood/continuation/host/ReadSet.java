@@ -152,7 +152,8 @@ final class ReadSet {
     }
 
     void noteAllLocksReleased() {
-        files.values().forEach(read -> read.setUnderLock(false).setUnverified(false).setMisled(false));
+        files.values()
+                .forEach(read -> read.setUnderLock(false).setUnverified(false).setMisled(false));
     }
 
     private static boolean isCurrent(ReadState.Builder read, long version) {

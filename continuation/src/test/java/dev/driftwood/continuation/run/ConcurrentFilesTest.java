@@ -121,7 +121,8 @@ class ConcurrentFilesTest {
         objects.put("b/data", "old".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter("fail_after_releasing_another_lock"))
-                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
         assertThat(textOf("b/data")).isEqualTo("old");
     }
 

@@ -34,7 +34,9 @@ final class AbandonedLocks {
     Optional<AppliedWrite> next(List<AppliedWrite> tried) {
         return held.size() > MAX_LOCKS
                 ? Optional.empty()
-                : held.reversed().values().stream().filter(lock -> !tried.contains(lock)).findFirst();
+                : held.reversed().values().stream()
+                        .filter(lock -> !tried.contains(lock))
+                        .findFirst();
     }
 
     private static String journalOf(String lock) {

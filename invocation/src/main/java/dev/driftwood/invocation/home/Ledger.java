@@ -234,7 +234,9 @@ final class Ledger {
                         List.of(),
                         entry.hasEndingAfterReleases()
                                 ? entry.getEndingAfterReleases()
-                                : Ending.newBuilder().setFault(entry.getClosing()).build()))
+                                : Ending.newBuilder()
+                                        .setFault(entry.getClosing())
+                                        .build()))
                 .orElseGet(() -> show(fail.getSequence()));
     }
 

@@ -142,7 +142,8 @@ class ClosingTest {
         locked.review();
 
         assertThat(locked.deleted).containsExactly("box/db.lock/ if 2, step 2", "box/a.lock/ if 1, step 3");
-        assertThat(locked.listed()).containsExactly("box/a.lock/ 1", "box/db.lock/ 2", "box/db.lock/ 102", "box/a.lock/ 103");
+        assertThat(locked.listed())
+                .containsExactly("box/a.lock/ 1", "box/db.lock/ 2", "box/db.lock/ 102", "box/a.lock/ 103");
         assertThat(locked.entry().getEnding().getFault()).isEqualTo(FAILURE.getFault());
         assertThat(locked.entry().getEnding().getLog()).isEqualTo(isGivenUp ? "" : FAILURE.getLog());
         locked.review();
@@ -217,7 +218,8 @@ class ClosingTest {
         Locked(String... keys) throws HomeUnreachable {
             steps = keys.length;
             var request = Request.newBuilder().setId("id").build();
-            number = InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+            number = InvocationNumber.of(
+                    homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
             for (int step = 0; step < steps; step++) {
                 var write = new Effect.Write(keys[step], ByteString.EMPTY, new IfAbsent());
                 var intent = Intent.newBuilder()

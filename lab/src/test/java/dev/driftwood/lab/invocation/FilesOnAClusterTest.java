@@ -94,9 +94,12 @@ class FilesOnAClusterTest {
     @Test
     @ExpectedToFail(issue = "A failed invocation can leave a lock behind", with = "the lock is still there")
     void aLockIsReleasedEvenIfSomethingWasSavedUnderIt() {
-        assertThat(invoke("files", "fail_after_saving_under_a_lock").errorCode()).isEqualTo("trap");
+        assertThat(invoke("files", "fail_after_saving_under_a_lock").errorCode())
+                .isEqualTo("trap");
 
-        assertThat(statusOf("/counters/saved.lock/")).withFailMessage("the lock is still there").isEqualTo(404);
+        assertThat(statusOf("/counters/saved.lock/"))
+                .withFailMessage("the lock is still there")
+                .isEqualTo(404);
     }
 
     private static int statusOf(String path) {
