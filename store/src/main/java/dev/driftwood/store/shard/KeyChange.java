@@ -3,6 +3,7 @@ package dev.driftwood.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
@@ -35,7 +36,11 @@ final class KeyChange {
     /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
     private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
 
+    /** No key has this many versions, and thousands of eras fit in the integers that JavaScript can hold. */
+    private static final long VERSIONS_IN_AN_ERA = 1_000_000_000_000L;
+
     private final Table table;
+    private final Era era;
     private final ShardState.Builder state;
     private final Write write;
     private final ByteString name;
@@ -45,8 +50,9 @@ final class KeyChange {
     /** The current version, or else what is left of the last: a number and times. */
     private final Version previous;
 
-    KeyChange(Table table, ShardState.Builder state, Write write) {
+    KeyChange(Table table, ShardState.Builder state, Write write, Era era) {
         this.table = table;
+        this.era = era;
         this.state = state;
         this.write = write;
         this.name = write.getNameBytes();
@@ -130,11 +136,12 @@ final class KeyChange {
         return new WriteResult.Written(number, 0, "");
     }
 
+    /** The writes that a revival lost had numbers too, so each era has its own. */
     private long takeNumber() {
         if (tombstone.isPresent()) {
             table.delete(Keys.tombstone(name));
         }
-        return previous.getNumber() + 1;
+        return Math.max(previous.getNumber(), era.number() * VERSIONS_IN_AN_ERA) + 1;
     }
 
     private boolean join(Version last, Content content) {

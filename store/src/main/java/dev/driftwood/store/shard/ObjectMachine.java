@@ -3,6 +3,7 @@ package dev.driftwood.store.shard;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Machine;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.Roster;
@@ -88,7 +89,7 @@ public final class ObjectMachine implements Machine {
         ShardState before = Rows.state(table);
         ShardState.Builder state = before.toBuilder();
         if (refusal(write, table, state, context.roster()).isPresent()
-                || !(new KeyChange(table, state, write).apply() instanceof WriteResult.Written written)) {
+                || !(new KeyChange(table, state, write, Era.of(context.index())).apply() instanceof WriteResult.Written written)) {
             return OptionalLong.empty();
         }
         save(table, before, state.build());
@@ -103,7 +104,7 @@ public final class ObjectMachine implements Machine {
 
     private static Applied.Builder apply(Command command, Table table, ShardState.Builder state, Context context) {
         Applied.Builder applied = switch (command.getKindCase()) {
-            case WRITE -> write(command.getWrite(), table, state, context.roster());
+            case WRITE -> write(command.getWrite(), table, state, context);
             case SETTLE -> settle(command.getSettle().getNumbered(), table);
             case TICK ->
                 Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
@@ -170,7 +171,7 @@ public final class ObjectMachine implements Machine {
                 .build();
     }
 
-    private static Applied.Builder write(Write write, Table table, ShardState.Builder state, Roster roster) {
+    private static Applied.Builder write(Write write, Table table, ShardState.Builder state, Context context) {
         Optional<WriteResult> earlier = recall(write, table)
                 .or(() -> write.hasCompletes()
                         ? MultipartEnds.find(table, state.getClock(), write.getCompletes())
@@ -178,11 +179,11 @@ public final class ObjectMachine implements Machine {
         if (earlier.isPresent()) {
             return ended(earlier.get());
         }
-        Optional<Refusal> refusal = refusal(write, table, state, roster);
+        Optional<Refusal> refusal = refusal(write, table, state, context.roster());
         if (refusal.isPresent()) {
             return Applied.newBuilder().setRefusal(refusal.get());
         }
-        WriteResult result = new KeyChange(table, state, write).apply();
+        WriteResult result = new KeyChange(table, state, write, Era.of(context.index())).apply();
         if (write.hasCompletes() && result instanceof WriteResult.Written) {
             MultipartEnds.remember(table, write.getCompletes(), result);
         }

@@ -42,6 +42,7 @@ public final class MemoryShard {
     final MemoryTable table;
     final Map<Ticket, String> files = new HashMap<>();
     long rosterIndex;
+    long index;
 
     private final ObjectMachine machine = new ObjectMachine(new ObjectHeat(() -> 0));
     private HashRange range;
@@ -189,7 +190,7 @@ public final class MemoryShard {
     }
 
     private Context context() {
-        return new Context(new ShardId(1), 0, new Roster(rosterIndex, VOTERS, Set.of()), range);
+        return new Context(new ShardId(1), index, new Roster(rosterIndex, VOTERS, Set.of()), range);
     }
 
     private ByteString bytesOf(Extent extent) {

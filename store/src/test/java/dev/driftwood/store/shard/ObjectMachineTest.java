@@ -6,6 +6,7 @@ import static dev.driftwood.store.shard.MemoryShard.appending;
 import static dev.driftwood.store.shard.MemoryShard.putting;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
@@ -38,6 +39,17 @@ class ObjectMachineTest {
         assertThat(shard.table.size()).as("only the shard's own state").isOne();
 
         assertThat(((Written) shard.put("key", "b")).version()).isEqualTo(3);
+    }
+
+    @Test
+    void aRevivedShardUsesNoVersionThatItsLostWritesMayHaveHad() {
+        shard.put("key", "kept");
+        shard.index = new Era(1).firstIndex();
+
+        assertThat(((Written) shard.put("key", "next")).version()).isEqualTo(1_000_000_000_001L);
+        assertThat(((Written) shard.put("key", "last")).version()).isEqualTo(1_000_000_000_002L);
+        assertThat(((Written) shard.put("new", "first")).version()).isEqualTo(1_000_000_000_001L);
+        assertThat(shard.read("key", 1, 0)).contains("kept");
     }
 
     @Test

@@ -25,10 +25,14 @@ public final class LastCopy {
                 && raft.shutOutPeersIf(() -> raft.end().equals(end));
     }
 
-    /** Begins a new era, in a state that has no log and no server. */
-    public static void appointSoleVoter(State state, NodeId voter) {
+    /**
+     * Begins a new era, in a state that has no log and no server.
+     *
+     * @param reported an index that the map has of this group, which may be from an era that this replica has missed
+     */
+    public static void appointSoleVoter(State state, NodeId voter, long reported) {
         long term = state.applied().getTerm();
-        long index = Era.of(state.applied().getIndex()).next().firstIndex();
+        long index = Era.of(Math.max(reported, state.applied().getIndex())).next().firstIndex();
         LogEntryProto entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)
