@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -101,11 +102,12 @@ class OldDisksTest {
 
             FileTree.delete(node.shardFolder());
             copy(copy, node.shardFolder());
+            cluster.node(0).stop();
             node.start();
             cluster.node(2).start();
-            cluster.runUntil(node::hasRetired);
-            assertThat(node.replica()).isEmpty();
-            assertThat(cluster.node(2).items()).containsExactly("first", "second");
+            assertThatThrownBy(() -> cluster.node(2).query(ByteString.EMPTY, Duration.ofSeconds(6)))
+                    .isInstanceOf(NotApplied.class);
+            assertThat(cluster.node(0).start().items()).containsExactly("first", "second");
         }
     }
 
@@ -240,6 +242,30 @@ class OldDisksTest {
             }
 
             assertThat(node.start().items()).containsAll(saved);
+        }
+    }
+
+    /** If it retired, two nodes with damage in different shards would cost a shard that they share its majority. */
+    @Test
+    void aLogThatHasLostItsLastEntryCostsTheNodeNoOtherReplica() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node node = cluster.node(1);
+            cluster.node(2).stop();
+            cluster.node(0).append("saved");
+            cluster.close();
+            Path segment = segmentWithTheWrite(node);
+            overwrite(segment, new String(Files.readAllBytes(segment), ISO_8859_1).indexOf("saved"));
+
+            node.start();
+            cluster.node(2).start();
+            cluster.runUntil(node.groups()::isReady);
+            assertThatThrownBy(() -> node.query(ByteString.EMPTY, Duration.ofSeconds(6)))
+                    .isInstanceOf(NotApplied.class);
+            cluster.node(0).start();
+
+            cluster.runUntil(() -> node.localItems().equals(List.of("saved")));
+            assertThat(node.hasRetired()).isFalse();
         }
     }
 

@@ -25,9 +25,6 @@ class RebootsTest {
     /** Long enough to be cleared and to win an election, for a replica that was going to. */
     private static final Duration LIMBO = Duration.ofSeconds(4);
 
-    /** A replica that waits for its witnesses does so for ever, so a longer wait would show no more. */
-    private static final Duration TIME_TO_SERVE = Duration.ofSeconds(15);
-
     @TempDir
     Path folder;
 
@@ -38,12 +35,12 @@ class RebootsTest {
         try (var cluster = fourNodes()) {
             Node leader = cluster.node(0);
             Node node = cluster.node(1);
-            leader.append("first");
+            leader.save("first");
             cluster.node(2).stop();
             node.stop();
             Path copy = copy(node.folder, folder.resolve("copy"));
             cluster.runUntil(node.start().groups()::isReady);
-            leader.append("second");
+            leader.save("second");
             cluster.close();
             if (reboots) {
                 cluster.cutPower();
@@ -56,7 +53,7 @@ class RebootsTest {
             cluster.node(3).start();
 
             cluster.runUntil(node::hasRetired);
-            assertThat(leader.start().items()).containsExactly("first", "second");
+            assertThat(leader.start().items()).containsOnly("first", "second");
         }
     }
 
@@ -64,7 +61,7 @@ class RebootsTest {
     void aWriteThatNoThirdNodeHasHeardOfIsNotConfirmed() throws Exception {
         try (var cluster = fourNodes()) {
             Node leader = cluster.node(0);
-            leader.append("first");
+            leader.save("first");
             cluster.node(2).stop();
             cluster.node(3).stop();
 
@@ -79,7 +76,7 @@ class RebootsTest {
             Node leader = cluster.node(0);
             Node node = cluster.node(1);
             Node behind = cluster.node(2);
-            leader.append("first");
+            leader.save("first");
             node.stop();
             Path disk = copy(node.folder, folder.resolve("copy"));
             Path bootFile = BootFile.pathOf(node.id().toString());
@@ -88,7 +85,7 @@ class RebootsTest {
             node.powerOff();
             cluster.runUntil(node.start().groups()::isReady);
             behind.stop();
-            leader.append("second");
+            leader.save("second");
             cluster.close();
 
             restore(node, disk);
@@ -97,7 +94,7 @@ class RebootsTest {
             node.start();
 
             cluster.runUntil(node::hasRetired);
-            assertThat(leader.start().items()).containsExactly("first", "second");
+            assertThat(leader.start().items()).containsOnly("first", "second");
         }
     }
 
@@ -106,7 +103,7 @@ class RebootsTest {
         try (var cluster = new TestCluster(folder, 1)) {
             cluster.settle();
             Node node = cluster.node(0);
-            node.append("first");
+            node.save("first");
             node.powerOff();
             Node seed = cluster.startAnother();
             seed.stop();
@@ -115,7 +112,7 @@ class RebootsTest {
             assertStaysSilent(node.start());
 
             seed.start();
-            assertThat(node.items()).containsExactly("first");
+            assertThat(node.items()).containsOnly("first");
         }
     }
 
@@ -124,7 +121,7 @@ class RebootsTest {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             List<Node> nodes = List.of(cluster.node(0), cluster.node(1), cluster.node(2));
-            cluster.node(0).append("first");
+            cluster.node(0).save("first");
             cluster.close();
             for (Node node : nodes) {
                 copy(node.folder, folder.resolve("copy-" + node.id()));
@@ -141,7 +138,7 @@ class RebootsTest {
             cluster.runUntil(() -> nodes.stream().allMatch(node -> node.groups().isWaitingForWitnesses()));
             nodes.forEach(node -> node.groups().witnesses().trustDisk());
 
-            assertThat(cluster.node(0).items()).containsExactly("first");
+            assertThat(cluster.node(0).items()).containsOnly("first");
             assertThat(nodes).noneMatch(Node::hasRetired);
         }
     }
@@ -156,7 +153,7 @@ class RebootsTest {
             cluster.runUntil(
                     () -> holders.stream().allMatch(node -> node.witnesses().size() == 4));
             cluster.settle();
-            cluster.node(0).append("first");
+            cluster.node(0).save("first");
             cluster.cutPower();
 
             for (Node node : holders) {
@@ -166,8 +163,8 @@ class RebootsTest {
             cluster.runUntil(
                     () -> holders.stream().allMatch(node -> node.replica().isPresent()));
             cluster.settle();
-            cluster.node(1).append("second");
-            assertThat(cluster.node(2).items()).containsExactly("first", "second");
+            cluster.node(1).save("second");
+            assertThat(cluster.node(2).items()).containsOnly("first", "second");
             assertThat(holders).allMatch(node -> node.groups().replicas().size() == 1);
 
             cluster.node(3).start();
@@ -182,14 +179,14 @@ class RebootsTest {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node survivor = cluster.node(0);
-            survivor.append("first");
+            survivor.save("first");
             cluster.node(1).stop();
             cluster.node(2).stop();
             cluster.runUntil(survivor.groups().witnesses()::trustDisk);
 
-            survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TIME_TO_SERVE));
+            survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TestCluster.PATIENCE));
 
-            assertThat(survivor.items()).containsExactly("first");
+            assertThat(survivor.items()).containsOnly("first");
         }
     }
 

@@ -338,6 +338,11 @@ final class TestCluster implements AutoCloseable {
             return Integer.parseInt(length.toStringUtf8());
         }
 
+        /** Appends it at least once, whatever elections are under way. */
+        void save(String item) {
+            await().atMost(PATIENCE).ignoreExceptionsInstanceOf(GroupFailure.class).until(() -> append(item) > 0);
+        }
+
         int length() throws NotApplied {
             return Integer.parseInt(query(Lists.HOW_LONG, PATIENCE));
         }

@@ -157,7 +157,7 @@ final class SimulatedCluster {
         return switch (sabotage) {
             case LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE ->
                 request.toBuilder()
-                        .setTestimony(request.getTestimony().toBuilder().clearProcess())
+                        .setTestimony(request.getTestimony().toBuilder().setStartedFrom(Long.MAX_VALUE))
                         .build();
             default -> request;
         };

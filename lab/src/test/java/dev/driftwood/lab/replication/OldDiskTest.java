@@ -66,6 +66,7 @@ class OldDiskTest {
         story.bReturnsWith(() -> {
             if (reboots) {
                 story.b.powerOff();
+                story.mayCatchUpInPlace = true;
             }
             story.b.restoreData(copy);
         });
@@ -82,6 +83,7 @@ class OldDiskTest {
         story.saveTheWrite();
         story.bReturnsWith(() -> {
             story.b.powerOff();
+            story.mayCatchUpInPlace = true;
             story.b.restoreData(copy);
             story.c.resume();
         });
@@ -98,6 +100,7 @@ class OldDiskTest {
         story.saveTheWrite();
         story.bReturnsWith(() -> {
             story.b.powerOff();
+            story.mayCatchUpInPlace = true;
             story.b.restoreData(copy);
             story.cluster.heal();
         });
@@ -130,6 +133,9 @@ class OldDiskTest {
         final LabNode c;
         final List<LabNode> computeNodes;
         final String firstIdOfB;
+
+        /** A copy from within the second of the write may lack nothing but entries, which it is then sent again. */
+        boolean mayCatchUpInPlace;
 
         Story(ClusterSpec spec) {
             cluster = LAB.start(spec);
@@ -222,7 +228,7 @@ class OldDiskTest {
             return status.path("settled").asBoolean()
                     && status.path("map_group").size() == 3
                     && described(status, b)
-                            .filter(node -> !node.path("id").asText().equals(firstIdOfB))
+                            .filter(node -> mayCatchUpInPlace || !node.path("id").asText().equals(firstIdOfB))
                             .filter(node -> node.path("replicas").equals(status.path("shards")))
                             .isPresent();
         }

@@ -32,6 +32,11 @@ public final class Promises {
                 && (found.getLastIndex() < promised.getAcknowledged() || (promised.getVoted() && !found.getVoted()));
     }
 
+    private static boolean isBeyondRepair(Progress promised, Progress found) {
+        boolean hasPeers = found.getVotersCount() > 1;
+        return isBroken(hasPeers ? promised.toBuilder().setAcknowledged(-1).setCommitted(-1).build() : promised, found);
+    }
+
     /** All that two reports of one replica promise, whichever came first. */
     static Progress strongest(Progress one, Progress other) {
         long term = Math.max(one.getTerm(), other.getTerm());
@@ -58,10 +63,13 @@ public final class Promises {
                 && (one.getAcknowledged() > other.getAcknowledged() || (one.getVoted() && !other.getVoted()));
     }
 
-    /** Describes one of the promises that the replicas which were found have broken. */
+    /**
+     * Describes one of the promises that the replicas which were found have broken beyond repair. One that lacks only
+     * entries can be sent them again, unless it is a sole voter and so would lead without asking anybody.
+     */
     static Optional<String> firstBroken(Collection<Progress> promises, Map<Integer, Progress> found) {
         return promises.stream()
-                .filter(each -> isBroken(each, found.getOrDefault(each.getGroup(), none(each.getGroup()))))
+                .filter(each -> isBeyondRepair(each, found.getOrDefault(each.getGroup(), none(each.getGroup()))))
                 .findFirst()
                 .map(each -> "%s at term %d and entry %d"
                         .formatted(

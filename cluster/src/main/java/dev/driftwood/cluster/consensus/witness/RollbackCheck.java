@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The question that every restart must answer: is this disk behind what others remember of it?
@@ -32,6 +33,9 @@ import java.util.stream.Collectors;
  * it helped to commit is in one of their logs, and whoever it voted for is in that term or a later one. So it has nothing
  * to fear from its own memory if it supports no candidate whose log is shorter than theirs, and keeps out of their terms.
  * If the voters changed meanwhile, one of their logs says so, and the voters that it names must answer too.
+ *
+ * <p>Witnesses that the map has declared lost may only be cut off. So a disk does without them only if it hears from all
+ * of its peers instead, and takes the same care of their logs and terms. A peer is excused only if its disk is known to be gone.
  *
  * <p>A disk that names no witnesses may be a copy from before it chose any, and one whose witnesses are lost may be a copy
  * from before it chose others. Both also ask the witnesses that they would choose now. The map that those are chosen from
@@ -46,8 +50,11 @@ final class RollbackCheck {
 
     sealed interface Verdict {}
 
-    /** @param promised all that the disk is known to have promised */
-    record Cleared(List<Progress> promised) implements Verdict {}
+    /**
+     * @param promised all that the disk is known to have promised
+     * @param floors what it may have promised besides, if witnesses had to be excused
+     */
+    record Cleared(List<Progress> promised, Map<Integer, Floor> floors) implements Verdict {}
 
     record Old(String evidence) implements Verdict {}
 
@@ -57,6 +64,10 @@ final class RollbackCheck {
     /** A replica may have acknowledged entries up to {@code log}, and voted in terms up to {@code term}, without knowing. */
     record Floor(LogPosition log, long term) {
         static final Floor NONE = new Floor(LogPosition.NONE, -1);
+
+        Floor orHigher(Floor other) {
+            return new Floor(log.orLater(other.log), Math.max(term, other.term));
+        }
     }
 
     private final WitnessEnvironment node;
@@ -70,6 +81,7 @@ final class RollbackCheck {
     private final long generation;
     private final boolean mayBeClearedByPeers;
     private final Set<NodeId> replaced = ConcurrentHashMap.newKeySet();
+    private volatile Set<NodeId> goneForGood = Set.of();
 
     /** The counter, witnesses and replicas are as they were found on the disk. */
     RollbackCheck(
@@ -88,16 +100,16 @@ final class RollbackCheck {
     }
 
     /** Asks the witnesses and the replicas' peers once. It may be called again after an undecided verdict. */
-    void ask(ClusterMap cached, Consumer<Verdict> onVerdict) {
-        replaced.removeIf(witness -> cached.member(witness).filter(Member::lost).isPresent());
+    void ask(Set<NodeId> goneForGood, Consumer<Verdict> onVerdict) {
+        ClusterMap cached = node.map().assumingLost(goneForGood);
+        replaced.removeIf(witness -> hasSuccessor(witness, cached));
+        this.goneForGood = goneForGood;
         ClusterMap map = cached.assumingLost(replaced);
         List<WitnessQuorum> quorums = named.isDepleted(map)
                 ? List.of(named, new WitnessSelector(node.self(), map).without(Set.of()))
                 : List.of(named);
         var asked = new TreeMap<NodeId, Address>();
-        map.groupsOn(node.self()).stream()
-                .flatMap(group -> group.hosts().stream())
-                .filter(peer -> !peer.equals(node.self()))
+        peersIn(map)
                 .forEach(peer -> map.member(peer).ifPresent(member -> asked.put(peer, member.address())));
         quorums.forEach(quorum ->
                 quorum.members().forEach(witness -> asked.put(witness, quorum.addressOf(witness, map))));
@@ -114,6 +126,33 @@ final class RollbackCheck {
         if (asked.isEmpty()) {
             inquiry.conclude();
         }
+    }
+
+    private Stream<NodeId> peersIn(ClusterMap map) {
+        return map.groupsOn(node.self()).stream()
+                .flatMap(group -> group.hosts().stream())
+                .filter(peer -> !peer.equals(node.self()));
+    }
+
+    private static boolean hasSuccessor(NodeId member, ClusterMap map) {
+        return map.member(member).filter(Member::lost).isPresent()
+                && map.members().stream()
+                        .anyMatch(other -> other.name().equals(member.name()) && !other.lost());
+    }
+
+    /** The peers whose answers are still needed because too many witnesses have to be excused. */
+    private List<NodeId> silentPeers(Set<NodeId> answered, List<WitnessQuorum> quorums, ClusterMap map) {
+        return excusesNobody(answered, quorums)
+                ? List.of()
+                : peersIn(map)
+                        .filter(peer -> !answered.contains(peer))
+                        .filter(peer ->
+                                !goneForGood.contains(peer) && !replaced.contains(peer) && !hasSuccessor(peer, map))
+                        .toList();
+    }
+
+    private static boolean excusesNobody(Set<NodeId> answered, List<WitnessQuorum> quorums) {
+        return quorums.stream().allMatch(quorum -> quorum.meetsEveryWriteQuorum(answered));
     }
 
     /** Nobody knows which member listens at a seed's address until it answers. */
@@ -164,18 +203,25 @@ final class RollbackCheck {
             }
         }
         if (suffice(answers, quorums, map)) {
-            return new Cleared(answers.values().stream()
+            var floors = new HashMap<Integer, Floor>();
+            if (!excusesNobody(answerers(answers.values()), quorums)) {
+                found.keySet().forEach(group -> floors.put(group, floorOf(group, answers.values())));
+            }
+            List<Progress> promised = answers.values().stream()
                     .flatMap(answer -> answer.getPromisedList().stream())
-                    .toList());
+                    .toList();
+            return new Cleared(promised, floors);
         }
         answers.forEach(this::noteIfReplaced);
         var silent = new TreeSet<NodeId>();
         quorums.forEach(quorum -> silent.addAll(quorum.members()));
         silent.removeAll(answerers(answers.values()));
         silent.addAll(silentSeeds(answers, quorums));
-        if (mayBeClearedByPeers) {
-            found.forEach((group, own) ->
-                    floorFromPeers(own, answers.values()).ifPresent(floor -> clearedByPeers.putIfAbsent(group, floor)));
+        silent.addAll(silentPeers(answerers(answers.values()), quorums, map));
+        for (Progress own : found.values()) {
+            if (mayBeClearedByPeers && haveAllVotersAnswered(own, answers.values())) {
+                clearedByPeers.putIfAbsent(own.getGroup(), floorOf(own.getGroup(), answers.values()));
+            }
         }
         return new Undecided(List.copyOf(silent), Map.copyOf(clearedByPeers));
     }
@@ -194,6 +240,7 @@ final class RollbackCheck {
         Set<NodeId> answered = answerers(answers);
         boolean knowsSuccessors = answers.stream().allMatch(answer -> answer.getEpoch() <= map.epoch());
         return quorums.stream().allMatch(quorum -> quorum.isReadQuorum(answered, map))
+                && silentPeers(answered, quorums, map).isEmpty()
                 && silentSeeds(byCalled, quorums).isEmpty()
                 && (knowsSuccessors || !named.isDepleted(map))
                 && (replaced.isEmpty() || quorums.stream().anyMatch(quorum -> quorum.count(answered::contains) > 0));
@@ -224,20 +271,28 @@ final class RollbackCheck {
                 found);
     }
 
-    private Optional<Floor> floorFromPeers(Progress own, Collection<Recollection> answers) {
+    private boolean haveAllVotersAnswered(Progress own, Collection<Recollection> answers) {
         var voters = new HashSet<>(own.getVotersList());
         var heard = new HashSet<>(Set.of(node.self().toString()));
-        Floor floor = Floor.NONE;
         for (Recollection answer : answers) {
-            for (Progress peer : answer.getOwnList()) {
-                if (peer.getGroup() == own.getGroup() && peer.getVotersCount() > 0) {
-                    heard.add(answer.getNode());
-                    voters.addAll(peer.getVotersList());
-                    floor = new Floor(
-                            floor.log().orLater(LogPosition.endOf(peer)), Math.max(floor.term(), peer.getTerm()));
-                }
-            }
+            soundReplica(own.getGroup(), answer).ifPresent(peer -> {
+                heard.add(answer.getNode());
+                voters.addAll(peer.getVotersList());
+            });
         }
-        return own.getVotersCount() > 1 && heard.containsAll(voters) ? Optional.of(floor) : Optional.empty();
+        return own.getVotersCount() > 1 && heard.containsAll(voters);
+    }
+
+    private static Floor floorOf(int group, Collection<Recollection> answers) {
+        return answers.stream()
+                .flatMap(answer -> soundReplica(group, answer).stream())
+                .map(peer -> new Floor(LogPosition.endOf(peer), peer.getTerm()))
+                .reduce(Floor.NONE, Floor::orHigher);
+    }
+
+    private static Optional<Progress> soundReplica(int group, Recollection answer) {
+        return answer.getOwnList().stream()
+                .filter(peer -> peer.getGroup() == group && peer.getVotersCount() > 0)
+                .findAny();
     }
 }

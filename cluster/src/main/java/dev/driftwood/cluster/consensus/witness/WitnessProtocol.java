@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Take any copy, however recent, and any promise that it lacks and that has counted. By 1 and 5, a write quorum of the
  * copy's witnesses holds that promise, or a counter that the copy lacks, and by 3 one of them is asked. An honest disk is
- * never accused, because it tells others only of what it has already synced. A later leader may rightly cut a log short,
- * so an entry from an earlier term that is missing accuses nobody: the replica only supports no candidate who lacks it.
+ * never accused, because it tells others only of what it has already synced. A missing entry accuses nobody, since a later
+ * leader may have cut it off, or it may have rotted: that replica only supports no candidate who lacks it.
  * None of this depends on which nodes the witnesses are, on the map being fresh, or on any clock.
  *
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
@@ -73,9 +73,10 @@ public final class WitnessProtocol {
 
     /**
      * @param held for each group, the furthest entry that the disk had acknowledged
+     * @param fromPeers what peers said in the place of witnesses that were excused
      * @param fromRound the round that must be confirmed first
      */
-    private record Clearance(Map<Integer, LogPosition> held, long fromRound) {}
+    private record Clearance(Map<Integer, LogPosition> held, Map<Integer, Floor> fromPeers, long fromRound) {}
 
     /** The node can be a witness of others from now on. */
     public WitnessProtocol(WitnessEnvironment node) {
@@ -89,7 +90,7 @@ public final class WitnessProtocol {
 
     /** Has a disk that has never been used vouched for. It cannot be an old copy. */
     public void startWithNewDisk() {
-        clear(List.of(), 0);
+        clear(List.of(), Map.of(), 0);
     }
 
     /** Has the disk checked and then vouched for, given how far each replica on it had got. */
@@ -100,7 +101,7 @@ public final class WitnessProtocol {
             node.schedule(Duration.ZERO, () -> run(checkOf(found)));
         } else if (lastRound.isPresent() && !reporter.witnesses().isEmpty()) {
             // Its first round shows that no copy of it has been cleared elsewhere.
-            clear(lastRound.get().getReplicasList(), 1);
+            clear(lastRound.get().getReplicasList(), Map.of(), 1);
         } else {
             reporter.beginGeneration(() -> node.schedule(Duration.ZERO, () -> run(checkOf(found))));
         }
@@ -167,7 +168,9 @@ public final class WitnessProtocol {
 
     /** The last term in which that group's replica may have voted without knowing it, or -1. */
     public long lastDoubtfulTerm(GroupId group) {
-        return clearedByPeers.getOrDefault(group.value(), Floor.NONE).term();
+        Clearance cleared = clearance;
+        Floor floor = cleared == null ? Floor.NONE : cleared.fromPeers().getOrDefault(group.value(), Floor.NONE);
+        return clearedByPeers.getOrDefault(group.value(), floor).term();
     }
 
     /** Says that the map has changed, or that the lease is missed. Cheap, and never blocks for long. */
@@ -242,12 +245,11 @@ public final class WitnessProtocol {
             node.schedule(node.untilNextMultipleOf(RETRY_INTERVAL.multipliedBy(2)), () -> run(check));
             return;
         }
-        check.ask(node.map().assumingLost(goneForGood), verdict -> {
+        check.ask(goneForGood, verdict -> {
             switch (verdict) {
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
-                case RollbackCheck.Cleared(var promised) when !isKnownOld -> clear(promised, 0);
-                case RollbackCheck.Cleared(var promised)
-                when !promised.isEmpty() && !isTrustedByOperator ->
+                case RollbackCheck.Cleared(var promised, var floors) when !isKnownOld -> clear(promised, floors, 0);
+                case RollbackCheck.Cleared(var promised, var _) when !promised.isEmpty() && !isTrustedByOperator ->
                     node.retire("its disk is an old copy. This machine remembers more");
                 case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
                 case RollbackCheck.Undecided(var silent, var byPeers) -> {
@@ -266,17 +268,18 @@ public final class WitnessProtocol {
             boot.forget();
             service.trustOwnDisk();
             reporter.abandonWitnesses();
-            clear(List.of(), 0);
+            clear(List.of(), Map.of(), 0);
         } else {
             waitAfterRestart = new WitnessWait(true, silent);
             node.schedule(RETRY_INTERVAL, meanwhile);
         }
     }
 
-    private void clear(List<Progress> promised, long fromRound) {
+    private void clear(List<Progress> promised, Map<Integer, Floor> fromPeers, long fromRound) {
         var held = new HashMap<Integer, LogPosition>();
+        fromPeers.forEach((group, floor) -> held.put(group, floor.log()));
         promised.forEach(each -> held.merge(each.getGroup(), LogPosition.heldBy(each), LogPosition::orLater));
         reporter.start(promised);
-        clearance = new Clearance(held, fromRound);
+        clearance = new Clearance(held, fromPeers, fromRound);
     }
 }

@@ -114,10 +114,13 @@ record WitnessQuorum(SortedMap<NodeId, Address> addresses, Set<NodeId> absent, i
                 && count(isPresent.and(wasTold)) >= Math.min(presentIn(writeQuorum), count(isPresent));
     }
 
+    boolean meetsEveryWriteQuorum(Set<NodeId> answered) {
+        return isEmpty() || !isWriteQuorum(witness -> !answered.contains(witness), Set.of());
+    }
+
     /** Witnesses that were lost for good must not hold a restart up for ever, so all the others are enough too. */
     boolean isReadQuorum(Set<NodeId> answered, ClusterMap map) {
-        return isEmpty()
-                || !isWriteQuorum(witness -> !answered.contains(witness), Set.of())
+        return meetsEveryWriteQuorum(answered)
                 || count(witness -> answered.contains(witness) || isLost(witness, map)) == size();
     }
 

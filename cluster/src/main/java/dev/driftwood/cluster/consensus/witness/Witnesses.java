@@ -177,11 +177,11 @@ public final class Witnesses implements AutoCloseable {
         }
         wasVouchedFor = isVouchedFor;
         Optional<WitnessWait> wait = waitingFor();
-        if (isVouchedFor) {
+        if (wait.isEmpty()) {
             nextWarning = Deadline.after(WARNING_INTERVAL);
-        } else if (wait.isPresent() && Files.deleteIfExists(overrideFile())) {
+        } else if (Files.deleteIfExists(overrideFile())) {
             trustDisk();
-        } else if (wait.isPresent() && nextWarning.hasPassed()) {
+        } else if (nextWarning.hasPassed()) {
             log.warn(
                     "Replicas here wait until witnesses confirm this disk. Not answering: {}. If they are gone for"
                             + " good, and this disk was not restored from a copy, run `driftwood trust --not-restored {}`, or create the file {}",

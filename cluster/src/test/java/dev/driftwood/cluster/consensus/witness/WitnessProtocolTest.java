@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.RecallRequest;
@@ -199,6 +200,36 @@ class WitnessProtocolTest {
                 .as("the absent must still be able to judge it")
                 .isEqualTo(counter);
         assertThat(restart(List.of(own)).isCleared(group)).isFalse();
+    }
+
+    @Test
+    void aPeerThatWasOnlyDeclaredLostIsStillWaitedFor() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        NodeId peer = aPeerOtherThan(List.of());
+        Set<NodeId> away = Set.of(peer, aPeerOtherThan(List.of(peer)));
+        node.isReachable = Predicate.not(away::contains);
+        node.map = node.map.assumingLost(away);
+
+        WitnessProtocol rebooted = reboot(List.of());
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).isFalse();
+
+        rebooted.giveUpOn(away);
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).isTrue();
+    }
+
+    @Test
+    void aMachineThatResumesFromASnapshotOfItsMemoryRetiresAtTheFirstAnswerThatKnowsBetter() {
+        startAndChooseWitnesses();
+        node.roundsSinceTheSnapshot = 1;
+
+        long round = protocol.promise(acknowledged(7));
+
+        assertThatThrownBy(() -> node.runFor(A_WHILE)).hasMessageContaining("went back in time");
+        assertThat(protocol.isConfirmed(round)).isFalse();
     }
 
     @Test
@@ -410,6 +441,7 @@ class WitnessProtocolTest {
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
         int relayed;
+        int roundsSinceTheSnapshot;
 
         final Map<String, byte[]> files = new HashMap<>();
         private long now;
@@ -470,6 +502,7 @@ class WitnessProtocolTest {
             }
             var reply = Witnessed.newBuilder()
                     .setWitness(memberAt(witness).toString())
+                    .setRound(request.getTestimony().getRound() + roundsSinceTheSnapshot)
                     .setCounter(request.getTestimony().getCounter());
             answer(to, timeout, reply.build(), onReply);
         }
