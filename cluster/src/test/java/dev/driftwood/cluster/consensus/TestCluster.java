@@ -340,7 +340,9 @@ final class TestCluster implements AutoCloseable {
 
         /** Appends it at least once, whatever elections are under way. */
         void save(String item) {
-            await().atMost(PATIENCE).ignoreExceptionsInstanceOf(GroupFailure.class).until(() -> append(item) > 0);
+            await().atMost(PATIENCE)
+                    .ignoreExceptionsInstanceOf(GroupFailure.class)
+                    .until(() -> append(item) > 0);
         }
 
         int length() throws NotApplied {

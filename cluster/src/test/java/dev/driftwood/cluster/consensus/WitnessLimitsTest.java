@@ -35,7 +35,9 @@ class WitnessLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "After a reboot, a majority can have to wait for nodes that are down", with = "a majority serves")
+    @ExpectedToFail(
+            issue = "After a reboot, a majority can have to wait for nodes that are down",
+            with = "a majority serves")
     void twoOfThreeNodesServeAfterAPowerCut() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
@@ -48,7 +50,9 @@ class WitnessLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Two kinds of restore cannot be caught while all who know better are down", with = "what was saved")
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
     void aMachineWhoseMemoryWentBackWithItsDiskLosesNothing() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
@@ -72,7 +76,9 @@ class WitnessLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Two kinds of restore cannot be caught while all who know better are down", with = "what was saved")
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
     void aNodeThatIsRestoredTogetherWithItsWitnessLosesNothing() throws Exception {
         try (var cluster = fourNodes()) {
             List<Node> restored = List.of(cluster.node(1), cluster.node(3));

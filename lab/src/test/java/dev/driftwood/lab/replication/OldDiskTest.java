@@ -228,7 +228,8 @@ class OldDiskTest {
             return status.path("settled").asBoolean()
                     && status.path("map_group").size() == 3
                     && described(status, b)
-                            .filter(node -> mayCatchUpInPlace || !node.path("id").asText().equals(firstIdOfB))
+                            .filter(node -> mayCatchUpInPlace
+                                    || !node.path("id").asText().equals(firstIdOfB))
                             .filter(node -> node.path("replicas").equals(status.path("shards")))
                             .isPresent();
         }

@@ -89,7 +89,8 @@ public final class ObjectMachine implements Machine {
         ShardState before = Rows.state(table);
         ShardState.Builder state = before.toBuilder();
         if (refusal(write, table, state, context.roster()).isPresent()
-                || !(new KeyChange(table, state, write, Era.of(context.index())).apply() instanceof WriteResult.Written written)) {
+                || !(new KeyChange(table, state, write, Era.of(context.index())).apply()
+                        instanceof WriteResult.Written written)) {
             return OptionalLong.empty();
         }
         save(table, before, state.build());

@@ -32,7 +32,8 @@ public final class LastCopy {
      */
     public static void appointSoleVoter(State state, NodeId voter, long reported) {
         long term = state.applied().getTerm();
-        long index = Era.of(Math.max(reported, state.applied().getIndex())).next().firstIndex();
+        long index =
+                Era.of(Math.max(reported, state.applied().getIndex())).next().firstIndex();
         LogEntryProto entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)

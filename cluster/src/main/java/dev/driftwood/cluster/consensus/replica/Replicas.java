@@ -249,7 +249,11 @@ public final class Replicas implements AutoCloseable {
         close(replica);
         replica.folder().keepOnlyState();
         try (var state = new State(replica.group(), replica.folder().state(), host.memory())) {
-            long reported = host.maps().current().group(replica.group()).map(Group::votersIndex).orElse(0L);
+            long reported = host.maps()
+                    .current()
+                    .group(replica.group())
+                    .map(Group::votersIndex)
+                    .orElse(0L);
             LastCopy.appointSoleVoter(state, host.self(), reported);
             state.flush();
         }

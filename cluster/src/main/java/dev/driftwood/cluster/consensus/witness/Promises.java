@@ -34,7 +34,14 @@ public final class Promises {
 
     private static boolean isBeyondRepair(Progress promised, Progress found) {
         boolean hasPeers = found.getVotersCount() > 1;
-        return isBroken(hasPeers ? promised.toBuilder().setAcknowledged(-1).setCommitted(-1).build() : promised, found);
+        return isBroken(
+                hasPeers
+                        ? promised.toBuilder()
+                                .setAcknowledged(-1)
+                                .setCommitted(-1)
+                                .build()
+                        : promised,
+                found);
     }
 
     /** All that two reports of one replica promise, whichever came first. */

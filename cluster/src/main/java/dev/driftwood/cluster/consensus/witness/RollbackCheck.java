@@ -109,8 +109,7 @@ final class RollbackCheck {
                 ? List.of(named, new WitnessSelector(node.self(), map).without(Set.of()))
                 : List.of(named);
         var asked = new TreeMap<NodeId, Address>();
-        peersIn(map)
-                .forEach(peer -> map.member(peer).ifPresent(member -> asked.put(peer, member.address())));
+        peersIn(map).forEach(peer -> map.member(peer).ifPresent(member -> asked.put(peer, member.address())));
         quorums.forEach(quorum ->
                 quorum.members().forEach(witness -> asked.put(witness, quorum.addressOf(witness, map))));
         if (quorums.stream().allMatch(WitnessQuorum::isEmpty)) {
@@ -136,8 +135,7 @@ final class RollbackCheck {
 
     private static boolean hasSuccessor(NodeId member, ClusterMap map) {
         return map.member(member).filter(Member::lost).isPresent()
-                && map.members().stream()
-                        .anyMatch(other -> other.name().equals(member.name()) && !other.lost());
+                && map.members().stream().anyMatch(other -> other.name().equals(member.name()) && !other.lost());
     }
 
     /** The peers whose answers are still needed because too many witnesses have to be excused. */

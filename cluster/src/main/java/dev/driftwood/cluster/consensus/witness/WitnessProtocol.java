@@ -249,7 +249,8 @@ public final class WitnessProtocol {
             switch (verdict) {
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
                 case RollbackCheck.Cleared(var promised, var floors) when !isKnownOld -> clear(promised, floors, 0);
-                case RollbackCheck.Cleared(var promised, var _) when !promised.isEmpty() && !isTrustedByOperator ->
+                case RollbackCheck.Cleared(var promised, var _)
+                when !promised.isEmpty() && !isTrustedByOperator ->
                     node.retire("its disk is an old copy. This machine remembers more");
                 case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
                 case RollbackCheck.Undecided(var silent, var byPeers) -> {
