@@ -89,6 +89,11 @@ final class BucketPasses implements BucketGate {
         }
 
         @Override
+        public boolean bucketStillExists(Deadline deadline) {
+            return entries.find(bucket, deadline).isPresent();
+        }
+
+        @Override
         public Optional<Pass> renew(Deadline deadline) {
             Optional<BucketPass> next = awaitOpen(bucket, catalog.latest(deadline), revision.getRevision(), deadline);
             // Its sender may have meant the old bucket, whose policy was another, or may know only the new one.
@@ -108,6 +113,11 @@ final class BucketPasses implements BucketGate {
         @Override
         public Optional<SegmentRevision> admittedBy() {
             return Optional.empty();
+        }
+
+        @Override
+        public boolean bucketStillExists(Deadline deadline) {
+            return true;
         }
 
         @Override

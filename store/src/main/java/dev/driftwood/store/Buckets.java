@@ -131,7 +131,7 @@ final class Buckets {
                     deadline,
                     transaction -> transaction
                             .get(BUCKETS, bucket)
-                            .map(entry -> entry.value().getState() == OPEN
+                            .map(entry -> isLive(entry) && !isMarked(entry, transaction)
                                     ? put(bucket, entry.value().toBuilder().setState(CLOSING), transaction)
                                     : entry));
         } catch (StoreException.OutcomeUnknown failure) {
@@ -141,6 +141,11 @@ final class Buckets {
                     .ifPresent(entries::reopen);
             throw new StoreException.Unavailable(String.valueOf(failure.getMessage()), failure);
         }
+    }
+
+    /** A mark from before a revival may have been removed in a change that was lost, but that a writer has seen. */
+    private static boolean isMarked(Entry<BucketRecord> entry, Transaction transaction) {
+        return entry.value().getState() == CLOSING && !transaction.predatesRevival(entry);
     }
 
     /** Returns nothing if somebody else changed the entry first. */
@@ -164,7 +169,7 @@ final class Buckets {
                 BucketRecord.newBuilder().setState(DELETED).setId(random.nextLong());
         var isProposed = new AtomicBoolean();
         Optional<Entry<BucketRecord>> after = catalog.change(deadline, transaction -> {
-            if (!isUnchanged(closing, transaction)) {
+            if (!isUnchanged(closing, transaction) || !isMarked(closing, transaction)) {
                 return transaction.get(BUCKETS, closing.name());
             }
             isProposed.set(true);

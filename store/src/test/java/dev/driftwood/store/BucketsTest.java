@@ -135,6 +135,59 @@ class BucketsTest extends StoreScenario {
         assertGone();
     }
 
+    @Test
+    void aNodeThatCannotReadTheCatalogConfirmsNoIdleDeleteInADeletedBucketOnFullDisks() {
+        var idle = new Mutation.Delete(PHOTO, Condition.ALWAYS);
+        rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
+        assertThat(outsider.store().write(idle, deadline())).isInstanceOf(WriteResult.Written.class);
+        outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+
+        assertThatThrownBy(() -> outsider.store().write(idle, Deadline.after(Duration.ofSeconds(3))))
+                .isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    void anIdleDeleteOnFullDisksThatIsHeldUpWhileItsBucketIsDeletedFindsNoBucket() {
+        rig.log.script(ScriptedLog.Fate.SHORT_OF_ROOM);
+        holdUpTheWriteWhile(() -> assertThat(delete()).isEqualTo(BucketRemoval.REMOVED));
+
+        assertThat(outsider.store().write(new Mutation.Delete(PHOTO, Condition.ALWAYS), deadline()))
+                .isEqualTo(NO_SUCH_BUCKET);
+    }
+
+    @Test
+    void aMarkWhoseRemovalWasLostInARevivalDoesNotLeaveItsRemoverWritingToADeletedBucket() {
+        beforeStep(2, () -> {
+            throw new Crash();
+        });
+        assertThatThrownBy(this::delete).isInstanceOf(Crash.class);
+        Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
+        outsider.groups().intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
+        assertThat(outsider.store().write(new Mutation.Delete(PHOTO, Condition.ALWAYS), deadline()))
+                .isInstanceOf(WriteResult.Written.class);
+        outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
+        revival.run();
+        assertThat(b.store().deleteBucket(BUCKET, deadline())).isEqualTo(BucketRemoval.REMOVED);
+
+        assertThatThrownBy(() -> outsider.store().write(PUT, Deadline.after(Duration.ofSeconds(3))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertGone();
+    }
+
+    @Test
+    void aDeletionThatOutlastsARevivalSeesTheWriteThatALostRemovalOfItsMarkLetIn() {
+        outsider.groups().intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
+        beforeStep(4, () -> {
+            Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
+            assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);
+            revival.run();
+        });
+
+        assertThat(delete()).isEqualTo(BucketRemoval.NOT_EMPTY);
+        assertWhole();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void aWriteAtAnyStepOfADeletionEitherIsRefusedOrKeepsTheBucketWhole(int step) {

@@ -1,5 +1,6 @@
 package dev.driftwood.store;
 
+import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -65,6 +66,7 @@ final class ScriptedLog {
     private Roster roster = Roster.UNKNOWN;
     private HashRange range = HashRange.ALL;
     private MemoryTable upperHalf = new MemoryTable();
+    private Era mapsEra = new Era(0);
     private int queries;
     private int applied;
     private long proposedBytes;
@@ -84,6 +86,17 @@ final class ScriptedLog {
     synchronized void split() {
         upperHalf = tables.copy();
         range = HashRange.ALL.lowerHalf();
+    }
+
+    /** Returns what revives the map's group from a replica that has heard nothing since this call. */
+    synchronized Runnable leaveAReplicaOfTheMapBehind() {
+        MemoryTable behind = catalog.getOrDefault(GroupId.MAP, new MemoryTable()).copy();
+        return () -> reviveMap(behind);
+    }
+
+    private synchronized void reviveMap(MemoryTable from) {
+        catalog.put(GroupId.MAP, from);
+        mapsEra = mapsEra.next();
     }
 
     synchronized Roster roster() {
@@ -153,11 +166,15 @@ final class ScriptedLog {
     }
 
     private synchronized ByteString applyToCatalog(Recipient to, ByteString command) {
-        return new CatalogMachine().apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), context());
+        return new CatalogMachine().apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
     }
 
     private synchronized ByteString queryCatalog(Recipient to, ByteString query) {
-        return new CatalogMachine().query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), context());
+        return new CatalogMachine().query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
+    }
+
+    private Context catalogContext(Recipient to) {
+        return new Context(SHARD, to.equals(GroupId.MAP) ? mapsEra.firstIndex() : 0, roster, range);
     }
 
     private synchronized <T> T read(BiFunction<TableView, Context, T> reader) {

@@ -40,7 +40,8 @@ public final class CatalogMachine implements Machine {
         CatalogInstall install = parse(CatalogInstall.parser(), command);
         CatalogState.Builder state = revisionsIn(table);
         boolean isExpected = install.getExpectedRevisionsMap().entrySet().stream()
-                .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue());
+                .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue())
+                && !isFromBeforeRevival(install, context);
         if (isExpected) {
             for (CatalogSegment segment : install.getSegmentsList()) {
                 if (segment.getRevision() > state.getRevisions(segment.getNumber())) {
@@ -51,6 +52,13 @@ public final class CatalogMachine implements Machine {
             }
         }
         return BoolValue.of(isExpected).toByteString();
+    }
+
+    /** What such a transaction read may have been changed since, and its revisions taken, in entries that were lost. */
+    private static boolean isFromBeforeRevival(CatalogInstall install, Context context) {
+        long leastNewRevision = Era.of(context.index()).firstIndex();
+        return install.getExpectedRevisionsCount() > 0
+                && install.getSegmentsList().stream().anyMatch(segment -> segment.getRevision() < leastNewRevision);
     }
 
     @Override

@@ -49,6 +49,11 @@ public final class Transaction {
         return base.list(section);
     }
 
+    /** Whether the primary has been revived since the entry was written, and so may have lost a later change of it. */
+    public boolean predatesRevival(Entry<?> entry) {
+        return entry.revision() < leastNewRevision;
+    }
+
     /** When the entries that it writes say that they were modified. */
     public Instant now() {
         return Instant.ofEpochMilli(now.toEpochMilli());

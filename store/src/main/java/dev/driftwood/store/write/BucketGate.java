@@ -19,6 +19,9 @@ public interface BucketGate {
         /** What the write shows to its shard. The system's bucket needs nothing. */
         Optional<SegmentRevision> admittedBy();
 
+        /** For an answer that no shard's fence has checked. It needs a lease on the catalog. */
+        boolean bucketStillExists(Deadline deadline);
+
         /** A pass for the same bucket from a later state of the catalog, or nothing if it has been deleted. */
         Optional<Pass> renew(Deadline deadline);
     }

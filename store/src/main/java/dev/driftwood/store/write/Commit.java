@@ -99,7 +99,13 @@ final class Commit implements AutoCloseable {
             // No send is in doubt, so a look at the key can be the moment at which the delete takes effect.
             Located now = uploads.shards()
                     .locate(key, Locate.newBuilder().setName(write.getName()).build(), patience.deadline());
-            return Commands.resultOfIdleDelete(write, now).orElseGet(() -> sendUntilEnded(write.setNeedsRoom(false)));
+            Optional<WriteResult> idle = Commands.resultOfIdleDelete(write, now);
+            if (idle.isEmpty()) {
+                return sendUntilEnded(write.setNeedsRoom(false));
+            }
+            return pass.isPresent() && pass.get().bucketStillExists(patience.deadline())
+                    ? idle.get()
+                    : new WriteResult.Rejected(WriteResult.Reason.NO_SUCH_BUCKET);
         }
     }
 
