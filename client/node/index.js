@@ -199,11 +199,13 @@ function optionText(value) {
 function jsonText(value) {
   const write = (plain) => {
     if (Array.isArray(plain)) return `[${plain.map(write)}]`;
-    if (plain === null || typeof plain !== "object") return JSON.stringify(plain);
+    if (plain === null || typeof plain !== "object" || JSON.isRawJSON?.(plain)) return JSON.stringify(plain);
     const names = Object.keys(plain).sort();
     return `{${names.map((name) => `${JSON.stringify(name)}:${write(plain[name])}`)}}`;
   };
-  return write(JSON.parse(JSON.stringify(value)));
+  // A number that was given as raw JSON may have more digits than a double holds.
+  const keepDigits = (_, parsed, context) => (typeof parsed === "number" && context ? JSON.rawJSON(context.source) : parsed);
+  return write(JSON.parse(JSON.stringify(value), keepDigits));
 }
 
 /** Percent-encodes everything that a browser or a proxy might otherwise rewrite. */
