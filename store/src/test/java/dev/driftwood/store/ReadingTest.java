@@ -1,5 +1,10 @@
 package dev.driftwood.store;
 
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import java.util.HashMap;
+import java.util.stream.IntStream;
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.deadline;
 import static dev.driftwood.store.StoreRig.random;
@@ -43,6 +48,26 @@ class ReadingTest extends StoreScenario {
             assertThat(read).isEqualTo(Math.min(into.capacity(), whole.size() - from));
             assertThat(ByteString.copyFrom(into.flip())).isEqualTo(whole.substring(from, from + read));
         }
+    }
+
+    /** Their text takes 1 MiB in all, and their entries on the heap twice the 8 MiB that the cache has. */
+    @Test
+    void layoutsWithManyShortMetadataNamesAreNotAllKept() {
+        a.store().createBucket("box", deadline());
+        var fields = new HashMap<String, String>();
+        IntStream.range(0, 1000).forEach(i -> fields.put(Integer.toString(i, 36), ""));
+        var metadata = new Metadata("text/plain", fields);
+        List<ObjectName> names =
+                IntStream.range(0, 100).mapToObj(i -> ObjectName.of("box", "k" + i)).toList();
+        for (ObjectName name : names) {
+            a.store().write(new Mutation.Put(name, ByteString.copyFromUtf8("x"), metadata, Condition.ALWAYS), deadline());
+            assertThat(outsider.store().open(name, deadline())).isPresent();
+        }
+        int before = rig.log.queries();
+
+        names.forEach(name -> outsider.store().read(name, 1, 0, ByteBuffer.allocate(1), deadline()));
+
+        assertThat(rig.log.queries() - before).isGreaterThan(names.size() / 3);
     }
 
     @Test

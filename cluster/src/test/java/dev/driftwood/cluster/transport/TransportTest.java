@@ -335,6 +335,17 @@ class TransportTest {
     }
 
     @Test
+    void aQueryWhoseReplyFindsNoRoomIsRefused() {
+        var query = rpc("test.query", Lane.CONTROL).asQuery();
+        server.serveParcels(query, (request, _) -> Parcel.of(request.message()));
+        var mostOfTheLane = StringValue.of("x".repeat((int) (Lane.CONTROL.shareOf(3L * BULK_BUDGET) * 4 / 5)));
+
+        assertThatThrownBy(() -> client.call(server.self(), query, mostOfTheLane, soon()))
+                .isInstanceOf(CallFailed.Refused.class)
+                .hasMessageContaining("no room for the reply");
+    }
+
+    @Test
     void largeRepliesToQueriesAreChargedUntilTheyHaveBeenSent() throws Exception {
         var query = rpc("test.query", Lane.CONTROL).asQuery();
         var large = StringValue.of("x".repeat(2 * MIB));

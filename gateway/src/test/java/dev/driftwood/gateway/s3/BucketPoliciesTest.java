@@ -1,0 +1,57 @@
+package dev.driftwood.gateway.s3;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.CatalogState;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class BucketPoliciesTest {
+    private static final int SEGMENTS = 64;
+
+    private volatile boolean isReachable;
+
+    /** A renewal takes time, by which a stranger could tell an absent bucket from a private one. */
+    @Test
+    void aNodeWithALeaseAsksNobodyBeforeItSaysThatAnAbsentBucketHasNoPolicy() {
+        var catalog = new Catalog(new EmptyCatalog(), new SimpleMeterRegistry());
+        var store = (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> catalog);
+        var policies = new BucketPolicies(new Storage(store, null));
+
+        // A busy machine may let the lease run out between the two calls.
+        await().atMost(Duration.ofMinutes(1)).ignoreException(StoreException.Unavailable.class).until(() -> {
+            isReachable = true;
+            catalog.latest(Deadline.after(Duration.ofSeconds(10)));
+            isReachable = false;
+            return !policies.hasPolicy("absent");
+        });
+    }
+
+    private final class EmptyCatalog implements GroupCalls {
+        @Override
+        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+            throw new UnsupportedOperationException("nothing is changed");
+        }
+
+        @Override
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
+            if (!isReachable) {
+                throw new NotApplied("cut off");
+            }
+            return CatalogState.newBuilder().addAllRevisions(Collections.nCopies(SEGMENTS, 0L)).build().toByteString();
+        }
+    }
+}
