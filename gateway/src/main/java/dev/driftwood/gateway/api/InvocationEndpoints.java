@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import java.net.URI;
 import dev.driftwood.cluster.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -39,6 +40,7 @@ public final class InvocationEndpoints {
     /** The bytes, their text, and the tree that proves it to be JSON. */
     private static final int MEMORY_PER_BYTE = 8;
 
+    private static final String RECORDS = "/v1/invocations/";
     private static final Pattern ID = Pattern.compile("[ -~]{1," + InvocationRequest.MAX_ID_LENGTH + "}");
     private static final Pattern PREFERS_ASYNC = Pattern.compile("(?i)(^|,) *respond-async *($|[,;])");
     private static final Pattern PREFERS_WAIT = Pattern.compile("(?i)(?:^|,) *wait *= *(\\d{1,9})");
@@ -59,7 +61,7 @@ public final class InvocationEndpoints {
                                 .withHeaders("idempotency-key")
                                 .withBody())
                         .openTo(Audience.INVOKERS)
-                        .withErrors(failure -> withoutRecord(null, failure)),
+                        .withErrors(failure -> withoutRecord(idIn(failure), failure)),
                 Endpoint.of("find_invocation", "GET", "/v1/invocations/{id}", this::find)
                         .openTo(Audience.ANY_KEY));
     }
@@ -147,14 +149,21 @@ public final class InvocationEndpoints {
         return PREFERS_ASYNC.matcher(preferences).find() ? Duration.ZERO : MAX_WAIT;
     }
 
-    private static Response accepted(String id, InvocationRecord record) {
+    static Response accepted(String id, InvocationRecord record) {
         int status = switch (record.state()) {
             case SUCCEEDED -> 200;
             case PENDING -> 202;
             case FAILED -> record.failure() != null && record.failure().functionsFault() ? 422 : 500;
         };
         return Json.response(status, InvocationBody.of(id, record))
-                .with("Location", "/v1/invocations/" + PercentEncoding.encode(id));
+                .with("Location", RECORDS + PercentEncoding.encode(id));
+    }
+
+    /** The failure that stands in for a reply that found no room has that reply's {@code Location}. */
+    private static @Nullable String idIn(RequestFailure failure) {
+        return failure.header("Location")
+                .map(record -> URI.create(record).getPath().substring(RECORDS.length()))
+                .orElse(null);
     }
 
     private static Response withoutRecord(@Nullable String id, RequestFailure failure) {

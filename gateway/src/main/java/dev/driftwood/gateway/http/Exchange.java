@@ -21,6 +21,8 @@ public final class Exchange {
     /** The most that a connection buffers of a body that is being read. Handlers take it from their budget. */
     public static final int BODY_BUFFER_BYTES = 3 * Inbox.WIDE_WINDOW_BYTES;
 
+    static final String ID_HEADER = "x-amz-request-id";
+
     /** Errors, and the replies that confirm a write, are smaller than this, and so never lack room. */
     private static final int UNCHARGED_REPLY_BYTES = 12 << 10;
 
@@ -29,9 +31,7 @@ public final class Exchange {
     private final Outbox outbox;
     private final Client client;
     private final BooleanSupplier isLast;
-    private final String id = HexFormat.of()
-            .withUpperCase()
-            .toHexDigits(ThreadLocalRandom.current().nextLong());
+    private final String id = newId();
     private int status;
     private boolean keepAlive;
     private boolean complete;
@@ -42,6 +42,10 @@ public final class Exchange {
         this.head = head;
         this.body = body;
         this.outbox = outbox;
+    }
+
+    static String newId() {
+        return HexFormat.of().withUpperCase().toHexDigits(ThreadLocalRandom.current().nextLong());
     }
 
     /** The request, unless its path or query cannot be decoded. */
@@ -128,7 +132,7 @@ public final class Exchange {
         status = response.status();
         keepAlive = body.skipRest() && HttpUtil.isKeepAlive(head) && !isLast.getAsBoolean();
         HttpHeaders headers =
-                response.headers().set("Date", HttpDates.format(Instant.now())).set("x-amz-request-id", id);
+                response.headers().set("Date", HttpDates.format(Instant.now())).set(ID_HEADER, id);
         if (response.body().length() == Response.UNKNOWN_LENGTH) {
             if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
                 headers.set("Transfer-Encoding", "chunked");

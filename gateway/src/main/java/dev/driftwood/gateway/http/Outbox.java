@@ -1,5 +1,8 @@
 package dev.driftwood.gateway.http;
 
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final int USUAL_HEAD_BYTES = 512;
 
+    /** How often a long wait looks at how much the client has taken. */
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
     private final Channel channel;
     private final Client client;
 
@@ -36,6 +42,9 @@ final class Outbox {
 
     private final Duration stall;
     private ChannelFuture sent;
+
+    /** Of the bytes that were last posted, those for which the client has yet to get credit. */
+    private long uncreditedBytes;
 
     Outbox(Channel channel, Client client, Duration stall) {
         this.client = client;
@@ -96,7 +105,7 @@ final class Outbox {
     private void post(Object... messages) throws IOException {
         drain();
         for (Object message : messages) {
-            client.noteMoved(message instanceof ByteBuf bytes ? bytes.readableBytes() : 0);
+            uncreditedBytes += message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
         }
         for (int i = 0; i < messages.length - 1; i++) {
             var _ = channel.write(messages[i], channel.voidPromise());
@@ -114,6 +123,7 @@ final class Outbox {
         if (!sent.isSuccess()) {
             throw new IOException("the client is gone", sent.cause());
         }
+        creditAllBut(0);
     }
 
     private boolean isSentInTime() {
@@ -121,7 +131,19 @@ final class Outbox {
         sent.addListener(_ -> done.complete(true));
         client.beginWait();
         try {
-            return Alarms.await(done, Deadline.after(stall)) || sent.isDone();
+            Deadline end = Deadline.after(stall);
+            var _ = Alarms.await(done, end.atMost(PROGRESS_INTERVAL));
+            while (!sent.isDone() && !end.hasPassed()) {
+                Long unsent = channel.eventLoop().submit(this::flushWhatFits).await().getNow();
+                client.endWait();
+                creditAllBut(unsent == null ? uncreditedBytes : unsent);
+                client.beginWait();
+                var _ = sent.await(end.atMost(PROGRESS_INTERVAL).remainingNanos(), TimeUnit.NANOSECONDS);
+            }
+            return sent.isDone();
+        } catch (RejectedExecutionException _) {
+            // The server has closed.
+            return sent.isDone();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
@@ -130,11 +152,34 @@ final class Outbox {
         }
     }
 
+    /**
+     * Runs on the event loop, and returns the bytes that are left. The kernel reports room only once a third of its buffer is
+     * free, which can be more than a client that keeps up takes in ten seconds.
+     */
+    private long flushWhatFits() {
+        if (channel.unsafe() instanceof NioUnsafe nio) {
+            nio.forceFlush();
+        }
+        ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+        return queued == null ? 0 : queued.totalPendingWriteBytes() - queued.currentProgress();
+    }
+
+    private void creditAllBut(long unsentBytes) {
+        if (unsentBytes < uncreditedBytes) {
+            client.noteMoved(uncreditedBytes - unsentBytes);
+            uncreditedBytes = unsentBytes;
+        }
+    }
+
     /** Sends an empty response that announces the end of the connection. */
     void sendLast(HttpResponseStatus status) throws IOException {
         var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status);
         response.headers().set(HttpHeaderNames.CONTENT_LENGTH, 0);
         response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        response.headers().set(Exchange.ID_HEADER, Exchange.newId());
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            response.headers().set(HttpHeaderNames.RETRY_AFTER, RequestFailure.RETRY_AFTER_SECONDS);
+        }
         send(response);
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.http;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 
@@ -9,6 +10,8 @@ import java.util.LinkedHashMap;
  */
 public final class RequestFailure extends IOException {
     private static final long serialVersionUID = 1;
+
+    static final int RETRY_AFTER_SECONDS = 1;
 
     private final ErrorCode code;
     private final String explanation;
@@ -46,11 +49,15 @@ public final class RequestFailure extends IOException {
         return this;
     }
 
+    public Optional<String> header(String name) {
+        return Optional.ofNullable(headers.get(name));
+    }
+
     /** The error response, around a body in the caller's dialect. */
     public Response toResponse(String contentType, byte[] body) {
         var response = Response.of(code.status(), contentType, body);
         if (code.status() == 429 || code.status() == 503) {
-            response.with("Retry-After", 1);
+            response.with("Retry-After", RETRY_AFTER_SECONDS);
         }
         headers.forEach(response::with);
         return response;

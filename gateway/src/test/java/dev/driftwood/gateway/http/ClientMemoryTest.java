@@ -1,5 +1,10 @@
 package dev.driftwood.gateway.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +37,7 @@ class ClientMemoryTest {
     /** More than the kernel's buffers take of it. Strangers have room for one, and those with keys for one more. */
     private static final byte[] REPLY = new byte[30 * MIB];
 
+    private static final int STEADY_BYTES_A_SECOND = 128 * KIB;
     private static final long MEMORY = 150L * MIB;
 
     private final List<AutoCloseable> opened = new ArrayList<>();
@@ -96,12 +102,13 @@ class ClientMemoryTest {
         String head = "PUT /form HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9" + "\r\na:b".repeat(1000);
 
         int held = 0;
-        int status;
-        while ((status = connect(server).head(head).reply().status()) == 100) {
+        RawClient.Reply reply;
+        while ((reply = connect(server).head(head).reply()).status() == 100) {
             assertThat(++held).isLessThan(8);
         }
 
-        assertThat(status).isEqualTo(503);
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(reply.headers()).containsKeys("retry-after", "x-amz-request-id");
         assertThat(connect(server).head("GET / HTTP/1.1").reply().status()).isEqualTo(200);
     }
 
@@ -140,6 +147,47 @@ class ClientMemoryTest {
         }
 
         assertThatThrownBy(silent::reply).isInstanceOf(IOException.class);
+    }
+
+    /** It reads for longer than any credit and patience last, and all of that within one write of the handler. */
+    @Test
+    void aDownloadThatKeepsUpIsNotCutHoweverLargeItsPieces() throws IOException {
+        HttpServer server = serve(100, MEMORY, Duration.ofSeconds(2));
+        RawClient steady = connect(server).head("GET /download HTTP/1.1");
+        assertThat(steady.replyHead().status()).isEqualTo(200);
+        int read = 0;
+
+        for (long start = System.nanoTime(); read < 8 * STEADY_BYTES_A_SECOND; ) {
+            int due = (int) (Duration.ofNanos(System.nanoTime() - start).toMillis() * STEADY_BYTES_A_SECOND / 1000);
+            steady.skip(due - read);
+            read = due;
+            assertThat(uploads.take(2 * KIB, Deadline.after(BRIEF))).isEmpty();
+        }
+
+        steady.skip(REPLY.length - read);
+    }
+
+    @Test
+    void aDownloadThatStopsGivesWay() throws IOException {
+        HttpServer server = serve(100, MEMORY, BRIEF);
+        RawClient stopped = connect(server).head("GET /download HTTP/1.1");
+        assertThat(stopped.replyHead().status()).isEqualTo(200);
+
+        assertThat(uploads.take(2 * KIB, Deadline.after(Duration.ofMinutes(1)))).isPresent();
+        assertThatThrownBy(() -> stopped.skip(REPLY.length)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aSmallPieceOfABodyThatHasToWaitLetsGoOfItsReceiveBuffer() {
+        var channel = new EmbeddedChannel();
+        var inbox = new Inbox(channel, new Client(channel, uploads, LONG));
+        channel.pipeline().addLast(inbox);
+        ByteBuf received = Unpooled.buffer(Inbox.WIDE_WINDOW_BYTES).writeByte('x');
+
+        channel.writeInbound(new DefaultHttpContent(Unpooled.buffer().writeByte('x')), new DefaultHttpContent(received));
+
+        assertThat(received.refCnt()).isZero();
+        inbox.discard();
     }
 
     @Test
@@ -192,6 +240,12 @@ class ClientMemoryTest {
                             .orElseThrow(RequestFailure::noMemory)) {
                         request.body().transferTo(OutputStream.nullOutputStream());
                     }
+                }
+                case "/download" -> {
+                    try (var _ = uploads.tryTake(KIB).orElseThrow()) {
+                        exchange.send(Response.streamed(200, REPLY.length, body -> body.write(ByteBuffer.wrap(REPLY))));
+                    }
+                    return;
                 }
                 default -> {}
             }

@@ -69,6 +69,11 @@ public final class RawClient implements AutoCloseable {
         return new Reply(head.status, head.headers, new String(body, ISO_8859_1));
     }
 
+    /** Reads that much of a body. */
+    public void skip(long bytes) throws IOException {
+        in.skipNBytes(bytes);
+    }
+
     /** Whether the server closes the connection without sending any more. */
     public boolean isClosedByServer() throws IOException {
         try {
