@@ -19,3 +19,7 @@ Both clients sort the members of objects at every depth, in arguments and in the
 ## Cost
 
 A call that an older client began may have other bytes, and then gets 409 from a newer one. Arguments that are given as JSON text are sent as they are.
+
+## What was tried against it
+
+A second reader tried values that a round trip through JSON changes, and found that the Node.js client now rounded raw numbers ([324](324-the-node-client-rounded-raw-numbers.md)).

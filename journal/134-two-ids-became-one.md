@@ -19,3 +19,7 @@ Both clients throw for an id that a header or a path would not carry unchanged, 
 ## Cost
 
 Such ids are now errors.
+
+## What was tried against it
+
+A second reader compared both clients' patterns with the node's and with what a header and a path carry, and found nothing.

@@ -19,3 +19,7 @@ Both launchers set `LC_ALL=C.UTF-8` if the locale is ASCII or is missing. The co
 ## Cost
 
 A name that really holds U+FFFD needs another client.
+
+## What was tried against it
+
+A second reader read both launchers for a missing locale and a missing `locale` command, and found nothing.

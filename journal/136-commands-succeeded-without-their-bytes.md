@@ -19,3 +19,7 @@ A file of size 0 is read to its end. Every command's output is checked once, as 
 ## Cost
 
 A command whose reader has gone exits with 1.
+
+## What was tried against it
+
+A second reader read the change, and found nothing.

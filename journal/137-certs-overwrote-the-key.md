@@ -19,3 +19,7 @@ It refuses such a folder, and says where to get the certificate.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader read this entry and its list of changes, and tried nothing more.

@@ -37,3 +37,7 @@ keeps its bucket, also when the deleting node is killed.
 - A node that cannot read the catalog refuses HeadBucket and DeleteObjects, and writes to buckets whose segment has been fenced since.
 - After a crash of the deleting node, the first write waits a second, and needs the map's group.
 - The formats of a bucket's entry, of a write and of a shard's table have changed.
+
+## What was tried against it
+
+A second reader followed functions' writes, splits, repeats and revivals through the code. Tests then showed two ways past the fence: a revival of the map's group ([320](320-a-revival-let-a-write-into-a-deleted-bucket.md)), and an idle delete on full disks ([321](321-an-idle-delete-skipped-the-fence.md)).

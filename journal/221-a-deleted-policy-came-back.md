@@ -21,3 +21,7 @@ ten tries, but their timing now lets the deletion succeed, so only the test forc
 ## Cost
 
 That of entry 220.
+
+## What was tried against it
+
+A second reader looked for a path that writes an entry without having read it in the same transaction, and found none.

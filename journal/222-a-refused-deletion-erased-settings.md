@@ -21,3 +21,7 @@ The first reproduction now gives 30 deletions that succeed, and 30 that are refu
 ## Cost
 
 That of entry 220.
+
+## What was tried against it
+
+A second reader traced concurrent deletions and changes of settings in the code, and found nothing.

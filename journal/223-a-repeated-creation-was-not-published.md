@@ -20,3 +20,7 @@ A new entry says that it is unpublished, and a second change clears that once th
 ## Cost
 
 Creating a bucket takes two changes of the catalog.
+
+## What was tried against it
+
+A second reader traced a creation beside a marked and a deleted entry in the code, and found nothing.

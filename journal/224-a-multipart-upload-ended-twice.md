@@ -26,3 +26,7 @@ deletes and makes the bucket again. Each was seen to fail with its part of the f
 
 Every request about an upload asks its object's shard too, and needs a lease on the catalog. Listing uploads asks once for each that it shows. A shard keeps a row for seven days for each upload that
 ended. Upload ids have 64 digits, and the formats of commands and tables have changed.
+
+## What was tried against it
+
+A second reader traced repeats, aborts and refusals for memory through a completion, looking for an error after the write had applied, and found none.

@@ -19,3 +19,7 @@ An upload ages on the clock of its object's shard, which [also says whether it h
 ## Cost
 
 A sweep lists all staged parts and asks once for each upload, where it read only the old ones. An upload can no longer be completed after its seven days, even if no sweep has come.
+
+## What was tried against it
+
+A second reader read the sweep for a use of the wall clock that decides anything but when it runs, and found none.

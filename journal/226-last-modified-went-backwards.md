@@ -23,3 +23,7 @@ A key whose deletion the shard has forgotten starts at its writer's time again, 
 ## Cost
 
 A version that shares its second with an earlier one gets 304 only by its ETag, or for a later date. A node whose clock is ahead dates a key's later versions too, until the others catch up. Versions and tombstones are a few bytes larger, in a new format.
+
+## What was tried against it
+
+A second reader traced appends, deletions and forgotten keys in the code for a wrong 304, and found none.

@@ -21,3 +21,7 @@ read without namespaces, and an element may have 16 attributes.
 ## Cost
 
 None that a correct client meets.
+
+## What was tried against it
+
+A second reader read this entry only, and tried nothing against it.

@@ -20,9 +20,13 @@ queue is copied, since it would keep its whole receive buffer.
 ## Test
 
 `ClientMemoryTest`, with each of these shapes. It uses new interfaces, so it was run with the charge taken out of `Client`, and failed.
-In the first reproduction the owner now gets 200 beside 1,500 such connections. The copying of small pieces has no test of its own.
+In the first reproduction the owner now gets 200 beside 1,500 such connections.
 
 ## Cost
 
 A request with an unusually large head can get 503 while strangers fill their part, even if it has a key, since the key is checked
 after the head is read. Speed was not measured.
+
+## What was tried against it
+
+A second reader found that the 503 for a head had no `Retry-After` ([323](323-refusals-for-memory-lacked-their-id.md)). The copying of small pieces now has a case in `ClientMemoryTest`, which was seen to fail without it.

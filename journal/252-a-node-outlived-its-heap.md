@@ -19,3 +19,7 @@ The handler of uncaught errors allocated before it halted. Futures and Netty swa
 ## Cost
 
 A node no longer survives one failed allocation by luck.
+
+## What was tried against it
+
+A second reader read this entry only, and tried nothing against it.

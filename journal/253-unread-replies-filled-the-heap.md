@@ -18,7 +18,7 @@ A peer charges a query's reply of over 16 KiB to its control lane, and refuses t
 charged there: to drop one would put its command in doubt.
 
 Reading the routes found more that was held while a request waited: the metadata of a copy's source, a completion's parts and metadata, and the
-pages of `ListParts` and `ListMultipartUploads`. These are charged now. No test shows the first two failing.
+pages of `ListParts` and `ListMultipartUploads`. These are charged now.
 
 ## Test
 
@@ -29,3 +29,7 @@ and 2,000 readers.
 ## Cost
 
 A node of 1 GiB holds about 23 MiB of large replies at once, and beyond that answers 503 or 504. A large body is copied once more.
+
+## What was tried against it
+
+A second reader looked for a refusal after a change and found none, but the 504 lacked its invocation's id ([323](323-refusals-for-memory-lacked-their-id.md)). `WaitingWritesTest` now shows the charges of copies and completions, and `TransportTest.aQueryWhoseReplyFindsNoRoomIsRefused` that of a peer's reply. These and the earlier case of `TransportTest` were seen to fail with the charges taken out.

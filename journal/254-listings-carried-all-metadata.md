@@ -20,3 +20,7 @@ with a lease of 8 MiB (`BudgetedLister`). Pages are as full as before. The cache
 ## Cost
 
 A page of long names is asked for twice, and on a node of 1 GiB such listings run one at a time.
+
+## What was tried against it
+
+A second reader looked for users of the metadata that listings now leave out, and found none. `ReadingTest.layoutsWithManyShortMetadataNamesAreNotAllKept` was added for the cache's weights, and was seen to fail without them.

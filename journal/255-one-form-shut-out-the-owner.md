@@ -28,3 +28,7 @@ requires the same of the owner, and also requires that a stranger is served agai
 
 While a budget is full, a client on a link slower than 64 KiB/s, or a paused player, loses its connection. Presigned URLs and forms can
 use only the strangers' part. Strangers who keep reconnecting still compete with other strangers.
+
+## What was tried against it
+
+A second reader found that downloads well above 64 KiB/s were cut ([322](322-downloads-that-kept-up-were-cut.md)). All three cases of `BudgetForClientsTest` were seen to fail with eviction and the strangers' part taken out.

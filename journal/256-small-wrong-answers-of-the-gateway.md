@@ -30,8 +30,12 @@
 ## Test
 
 `ObjectApiTest` (1, 3, 5), `SilentStrangersTest` (2, 4), `XmlRequestTest` and `RenditionOptionsTest` (4). Each fails on the old code. The first
-reproduction of 1 to 3 passes. The delay of 6 was never measured, and has no test.
+reproduction of 1 to 3 passes. The delay of 6 was never measured.
 
 ## Cost
 
 A bucket without rules sometimes gets `Vary: Origin` too. `curl -X PUT` needs a body, even an empty one.
+
+## What was tried against it
+
+A second reader added `BucketPoliciesTest` for 6, which was seen to fail without its fix.

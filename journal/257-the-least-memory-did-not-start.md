@@ -21,3 +21,7 @@ reproduction starts.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader saw `LeastMemoryTest` fail with the old least part put back.

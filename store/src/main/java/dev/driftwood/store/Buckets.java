@@ -36,7 +36,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * writer found the bucket open. A deletion marks the bucket as closing, and has every shard refuse writes that name an
  * earlier revision. Those that name a later one have seen the mark or its removal. So while the entry is unchanged no write
  * can apply, however old it is and whoever sends it. The deletion then lists the bucket, and deletes it only if it is empty
- * and the entry is still unchanged. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
+ * and the entry is still unchanged. A revival can lose a mark's removal, so a mark from before one is made anew. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
  * of them. Writers to the segment's other buckets read the catalog again, and go on.
  *
  * <p><b>Why a crash leaves it whole or gone.</b> One change of the entry decides. Until then the bucket exists with all of its
