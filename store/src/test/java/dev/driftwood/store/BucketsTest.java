@@ -163,7 +163,8 @@ class BucketsTest extends StoreScenario {
         });
         assertThatThrownBy(this::delete).isInstanceOf(Crash.class);
         Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
-        outsider.groups().intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
+        outsider.groups()
+                .intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
         assertThat(outsider.store().write(new Mutation.Delete(PHOTO, Condition.ALWAYS), deadline()))
                 .isInstanceOf(WriteResult.Written.class);
         outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
@@ -177,7 +178,8 @@ class BucketsTest extends StoreScenario {
 
     @Test
     void aDeletionThatOutlastsARevivalSeesTheWriteThatALostRemovalOfItsMarkLetIn() {
-        outsider.groups().intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
+        outsider.groups()
+                .intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
         beforeStep(4, () -> {
             Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
             assertThat(outsider.store().write(PUT, deadline())).isInstanceOf(WriteResult.Written.class);

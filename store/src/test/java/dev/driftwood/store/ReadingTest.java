@@ -1,10 +1,5 @@
 package dev.driftwood.store;
 
-import dev.driftwood.store.object.Condition;
-import dev.driftwood.store.object.Metadata;
-import dev.driftwood.store.object.ObjectName;
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import static dev.driftwood.store.StoreRig.MIB;
 import static dev.driftwood.store.StoreRig.deadline;
 import static dev.driftwood.store.StoreRig.random;
@@ -15,14 +10,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadingTest extends StoreScenario {
@@ -57,10 +57,14 @@ class ReadingTest extends StoreScenario {
         var fields = new HashMap<String, String>();
         IntStream.range(0, 1000).forEach(i -> fields.put(Integer.toString(i, 36), ""));
         var metadata = new Metadata("text/plain", fields);
-        List<ObjectName> names =
-                IntStream.range(0, 100).mapToObj(i -> ObjectName.of("box", "k" + i)).toList();
+        List<ObjectName> names = IntStream.range(0, 100)
+                .mapToObj(i -> ObjectName.of("box", "k" + i))
+                .toList();
         for (ObjectName name : names) {
-            a.store().write(new Mutation.Put(name, ByteString.copyFromUtf8("x"), metadata, Condition.ALWAYS), deadline());
+            a.store()
+                    .write(
+                            new Mutation.Put(name, ByteString.copyFromUtf8("x"), metadata, Condition.ALWAYS),
+                            deadline());
             assertThat(outsider.store().open(name, deadline())).isPresent();
         }
         int before = rig.log.queries();

@@ -1,9 +1,9 @@
 package dev.driftwood.store;
 
-import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.Machine;
 import dev.driftwood.cluster.consensus.MachineId;
@@ -90,7 +90,8 @@ final class ScriptedLog {
 
     /** Returns what revives the map's group from a replica that has heard nothing since this call. */
     synchronized Runnable leaveAReplicaOfTheMapBehind() {
-        MemoryTable behind = catalog.getOrDefault(GroupId.MAP, new MemoryTable()).copy();
+        MemoryTable behind =
+                catalog.getOrDefault(GroupId.MAP, new MemoryTable()).copy();
         return () -> reviveMap(behind);
     }
 
@@ -166,11 +167,13 @@ final class ScriptedLog {
     }
 
     private synchronized ByteString applyToCatalog(Recipient to, ByteString command) {
-        return new CatalogMachine().apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
+        return new CatalogMachine()
+                .apply(command, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
     }
 
     private synchronized ByteString queryCatalog(Recipient to, ByteString query) {
-        return new CatalogMachine().query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
+        return new CatalogMachine()
+                .query(query, catalog.computeIfAbsent(to, _ -> new MemoryTable()), catalogContext(to));
     }
 
     private Context catalogContext(Recipient to) {

@@ -1,6 +1,5 @@
 package dev.driftwood.gateway.api;
 
-import java.net.URI;
 import dev.driftwood.cluster.load.Flow;
 import dev.driftwood.gateway.api.Endpoint.Audience;
 import dev.driftwood.gateway.api.InvocationBody.State;
@@ -18,6 +17,7 @@ import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.Invocations;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -45,7 +45,9 @@ public final class Exchange {
     }
 
     static String newId() {
-        return HexFormat.of().withUpperCase().toHexDigits(ThreadLocalRandom.current().nextLong());
+        return HexFormat.of()
+                .withUpperCase()
+                .toHexDigits(ThreadLocalRandom.current().nextLong());
     }
 
     /** The request, unless its path or query cannot be decoded. */

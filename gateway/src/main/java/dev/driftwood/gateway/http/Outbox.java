@@ -1,8 +1,5 @@
 package dev.driftwood.gateway.http;
 
-import io.netty.channel.ChannelOutboundBuffer;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.nio.AbstractNioChannel.NioUnsafe;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -25,6 +23,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to a connection as if it were a blocking socket. Nothing queues up behind a slow client. */
@@ -134,7 +134,8 @@ final class Outbox {
             Deadline end = Deadline.after(stall);
             var _ = Alarms.await(done, end.atMost(PROGRESS_INTERVAL));
             while (!sent.isDone() && !end.hasPassed()) {
-                Long unsent = channel.eventLoop().submit(this::flushWhatFits).await().getNow();
+                Long unsent =
+                        channel.eventLoop().submit(this::flushWhatFits).await().getNow();
                 client.endWait();
                 creditAllBut(unsent == null ? uncreditedBytes : unsent);
                 client.beginWait();

@@ -1,8 +1,8 @@
 package dev.driftwood.gateway.http;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 
 /**
  * Why a request gets an error in place of its answer. It is an {@link IOException} so that a body can throw it through

@@ -21,18 +21,35 @@ class InvocationEndpointsTest {
     @Test
     void aRecordThatFindsNoRoomIsAnsweredAsUnknownWithTheIdToSendAgain() throws IOException {
         try (var server = new HttpServer(
-                        new InetSocketAddress("127.0.0.1", 0), Optional.empty(), HttpLimits.within(MIB), this::answerWithoutRoom);
+                        new InetSocketAddress("127.0.0.1", 0),
+                        Optional.empty(),
+                        HttpLimits.within(MIB),
+                        this::answerWithoutRoom);
                 var client = new RawClient(server.address())) {
-            RawClient.Reply reply = client.head("POST /v1/functions/f/invocations HTTP/1.1").reply();
+            RawClient.Reply reply =
+                    client.head("POST /v1/functions/f/invocations HTTP/1.1").reply();
 
             assertThat(reply.status()).isEqualTo(504);
-            assertThat(reply.body()).containsPattern("\"state\" ?: ?\"unknown\"").containsPattern("\"id\" ?: ?\"" + ID + "\"");
+            assertThat(reply.body())
+                    .containsPattern("\"state\" ?: ?\"unknown\"")
+                    .containsPattern("\"id\" ?: ?\"" + ID + "\"");
         }
     }
 
     private void answerWithoutRoom(Exchange exchange) throws IOException {
         var record = new InvocationRecord(
-                ID, "f", 1, InvocationRecord.State.SUCCEEDED, "x".repeat(MIB), "", List.of(), null, List.of(), 1, false, 0);
+                ID,
+                "f",
+                1,
+                InvocationRecord.State.SUCCEEDED,
+                "x".repeat(MIB),
+                "",
+                List.of(),
+                null,
+                List.of(),
+                1,
+                false,
+                0);
         exchange.request().hold(100 * MIB);
         try {
             exchange.send(InvocationEndpoints.accepted(ID, record));

@@ -1,19 +1,19 @@
 package dev.driftwood.gateway.http;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,7 +184,8 @@ class ClientMemoryTest {
         channel.pipeline().addLast(inbox);
         ByteBuf received = Unpooled.buffer(Inbox.WIDE_WINDOW_BYTES).writeByte('x');
 
-        channel.writeInbound(new DefaultHttpContent(Unpooled.buffer().writeByte('x')), new DefaultHttpContent(received));
+        channel.writeInbound(
+                new DefaultHttpContent(Unpooled.buffer().writeByte('x')), new DefaultHttpContent(received));
 
         assertThat(received.refCnt()).isZero();
         inbox.discard();

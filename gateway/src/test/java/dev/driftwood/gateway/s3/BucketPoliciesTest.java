@@ -32,12 +32,14 @@ class BucketPoliciesTest {
         var policies = new BucketPolicies(new Storage(store, null));
 
         // A busy machine may let the lease run out between the two calls.
-        await().atMost(Duration.ofMinutes(1)).ignoreException(StoreException.Unavailable.class).until(() -> {
-            isReachable = true;
-            catalog.latest(Deadline.after(Duration.ofSeconds(10)));
-            isReachable = false;
-            return !policies.hasPolicy("absent");
-        });
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreException(StoreException.Unavailable.class)
+                .until(() -> {
+                    isReachable = true;
+                    catalog.latest(Deadline.after(Duration.ofSeconds(10)));
+                    isReachable = false;
+                    return !policies.hasPolicy("absent");
+                });
     }
 
     private final class EmptyCatalog implements GroupCalls {
@@ -47,11 +49,15 @@ class BucketPoliciesTest {
         }
 
         @Override
-        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) throws NotApplied {
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline)
+                throws NotApplied {
             if (!isReachable) {
                 throw new NotApplied("cut off");
             }
-            return CatalogState.newBuilder().addAllRevisions(Collections.nCopies(SEGMENTS, 0L)).build().toByteString();
+            return CatalogState.newBuilder()
+                    .addAllRevisions(Collections.nCopies(SEGMENTS, 0L))
+                    .build()
+                    .toByteString();
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.Exchange;
 import dev.driftwood.gateway.http.HttpLimits;
@@ -19,7 +20,6 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
-import dev.driftwood.cluster.load.AdmissionController;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -47,7 +47,8 @@ class WaitingWritesTest {
     private final Storage storage = new Storage(
             store(),
             new RequestAdmission(
-                    new Budget("objects", 64 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)));
+                    new Budget("objects", 64 * MIB),
+                    new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)));
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
@@ -67,7 +68,8 @@ class WaitingWritesTest {
     void aCopyIsChargedForItsSourcesMetadata() throws IOException {
         metadataNames = 1000;
 
-        assertThat(statusOf("PUT /box/clip HTTP/1.1\r\nx-amz-copy-source: box/source", "")).isEqualTo(200);
+        assertThat(statusOf("PUT /box/clip HTTP/1.1\r\nx-amz-copy-source: box/source", ""))
+                .isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
     }
 
@@ -79,13 +81,17 @@ class WaitingWritesTest {
                 .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
                 .collect(joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
 
-        assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body)).isEqualTo(200);
+        assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body))
+                .isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
     }
 
     private int statusOf(String head, String body) throws IOException {
         try (var client = new RawClient(server.address())) {
-            return client.head(head, "Content-Length: " + body.length()).send(body).reply().status();
+            return client.head(head, "Content-Length: " + body.length())
+                    .send(body)
+                    .reply()
+                    .status();
         }
     }
 
@@ -106,7 +112,8 @@ class WaitingWritesTest {
             case "endOfMultipart" -> Optional.empty();
             case "put" -> {
                 heldDuringWrite = server.heldBytes();
-                yield new WriteResult.Written(1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
+                yield new WriteResult.Written(
+                        1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
             case "write" -> new WriteResult.Written(1, 0, "");
             default -> throw new UnsupportedOperationException(method.getName());

@@ -133,16 +133,19 @@ class ClientLibrariesTest {
     /** Such text is how JavaScript sends an integer of 64 bits. Before Node.js 21 it needs a flag. */
     @Test
     void aNumberThatIsGivenAsRawJsonKeepsItsDigits() {
-        String script = """
+        String script =
+                """
                 const { DriftwoodClient } = await import("%s");
                 globalThis.fetch = async (_, { body }) => ({ json: async () => ({ state: "succeeded", body }) });
                 const client = new DriftwoodClient({ nodes: ["http://localhost"], token: "" });
                 console.log((await client.invoke("f", { b: [JSON.rawJSON("9007199254740993")], a: 0.5 })).body);
                 """.formatted(Checkout.root().resolve("client/node/index.js").toUri());
-        boolean needsFlag = Tool.of("node").run("console.log(typeof JSON.rawJSON)").contains("undefined");
+        boolean needsFlag =
+                Tool.of("node").run("console.log(typeof JSON.rawJSON)").contains("undefined");
         String flag = needsFlag ? "--harmony-json-parse-with-source" : "--no-warnings";
 
-        assertThat(Tool.of("node", flag, "--input-type=module").run(script)).contains("{\"a\":0.5,\"b\":[9007199254740993]}");
+        assertThat(Tool.of("node", flag, "--input-type=module").run(script))
+                .contains("{\"a\":0.5,\"b\":[9007199254740993]}");
     }
 
     private static List<String> appendInNode(Map<String, String> arguments, String id) {

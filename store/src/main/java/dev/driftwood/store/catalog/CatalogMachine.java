@@ -40,7 +40,7 @@ public final class CatalogMachine implements Machine {
         CatalogInstall install = parse(CatalogInstall.parser(), command);
         CatalogState.Builder state = revisionsIn(table);
         boolean isExpected = install.getExpectedRevisionsMap().entrySet().stream()
-                .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue())
+                        .allMatch(expected -> state.getRevisions(expected.getKey()) == expected.getValue())
                 && !isFromBeforeRevival(install, context);
         if (isExpected) {
             for (CatalogSegment segment : install.getSegmentsList()) {
