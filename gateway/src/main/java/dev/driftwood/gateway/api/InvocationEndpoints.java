@@ -61,7 +61,7 @@ public final class InvocationEndpoints {
                                 .withHeaders("idempotency-key")
                                 .withBody())
                         .openTo(Audience.INVOKERS)
-                        .withErrors(failure -> withoutRecord(idIn(failure), failure)),
+                        .withErrors(InvocationEndpoints::failed),
                 Endpoint.of("find_invocation", "GET", "/v1/invocations/{id}", this::find)
                         .openTo(Audience.ANY_KEY));
     }
@@ -160,10 +160,11 @@ public final class InvocationEndpoints {
     }
 
     /** The failure that stands in for a reply that found no room has that reply's {@code Location}. */
-    private static @Nullable String idIn(RequestFailure failure) {
-        return failure.header("Location")
+    static Response failed(RequestFailure failure) {
+        String id = failure.header("Location")
                 .map(record -> URI.create(record).getPath().substring(RECORDS.length()))
                 .orElse(null);
+        return withoutRecord(id, failure);
     }
 
     private static Response withoutRecord(@Nullable String id, RequestFailure failure) {

@@ -54,8 +54,7 @@ class InvocationEndpointsTest {
         try {
             exchange.send(InvocationEndpoints.accepted(ID, record));
         } catch (RequestFailure failure) {
-            Endpoint invoke = new InvocationEndpoints(null, _ -> {}).endpoints().getFirst();
-            exchange.send(invoke.errors().apply(failure));
+            exchange.send(InvocationEndpoints.failed(failure));
         }
     }
 }

@@ -102,9 +102,10 @@ class ClientMemoryTest {
         String head = "PUT /form HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 9" + "\r\na:b".repeat(1000);
 
         int held = 0;
-        RawClient.Reply reply;
-        while ((reply = connect(server).head(head).reply()).status() == 100) {
+        RawClient.Reply reply = connect(server).head(head).reply();
+        while (reply.status() == 100) {
             assertThat(++held).isLessThan(8);
+            reply = connect(server).head(head).reply();
         }
 
         assertThat(reply.status()).isEqualTo(503);

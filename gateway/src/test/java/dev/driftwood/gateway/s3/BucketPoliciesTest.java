@@ -1,5 +1,8 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.cluster.load.AdmissionController;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -29,7 +32,8 @@ class BucketPoliciesTest {
         var catalog = new Catalog(new EmptyCatalog(), new SimpleMeterRegistry());
         var store = (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> catalog);
-        var policies = new BucketPolicies(new Storage(store, null));
+        var admission = new RequestAdmission(new Budget("unused", 0), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
+        var policies = new BucketPolicies(new Storage(store, admission));
 
         // A busy machine may let the lease run out between the two calls.
         await().atMost(Duration.ofMinutes(1))
