@@ -1,16 +1,16 @@
 package dev.driftwood.gateway.s3;
 
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.gateway.route.RequestAdmission;
-import dev.driftwood.cluster.load.AdmissionController;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.load.AdmissionController;
 import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.StoreException;
@@ -32,7 +32,8 @@ class BucketPoliciesTest {
         var catalog = new Catalog(new EmptyCatalog(), new SimpleMeterRegistry());
         var store = (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> catalog);
-        var admission = new RequestAdmission(new Budget("unused", 0), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
+        var admission = new RequestAdmission(
+                new Budget("unused", 0), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
         var policies = new BucketPolicies(new Storage(store, admission));
 
         // A busy machine may let the lease run out between the two calls.
