@@ -44,3 +44,4 @@ Replies and some commands have new fields. A burst of commands with large rows t
 A second reader checked that deferred commands are a suffix of their entry, that they return to the queue only once it has been applied, that
 no machine has a cache which could change the count, and that a partly raised mark forgets nothing early. None of that failed, by reading. After a
 partial `Match`, later events can be matched before the rest, but unmatched events have no promised order.
+`ProposerTest` gained a case for a leader that is deposed between the two entries.

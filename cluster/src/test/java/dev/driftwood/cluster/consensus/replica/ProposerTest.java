@@ -8,6 +8,7 @@ import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
+import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import java.time.Duration;
@@ -63,6 +64,22 @@ class ProposerTest {
             mayCommit.release(2);
             assertThat(propose("next", Duration.ofMinutes(1))).isEqualTo("next");
             assertThat(logged).containsExactly("in the log", "next");
+        }
+    }
+
+    @Test
+    void aDeferredCommandWhoseLeaderIsThenDeposedSharesTheFateOfItsSecondEntry() {
+        for (Exception fate : List.of(new NotApplied("it does not lead"), new OutcomeUnknown("it lost its place"))) {
+            var entries = new CopyOnWriteArrayList<Batch>();
+            var deposed = new Proposer(
+                    batch -> entries.add(batch) && entries.size() == 1
+                            ? CompletableFuture.completedFuture(List.of(Reply.newBuilder().setDeferred(true).build()))
+                            : CompletableFuture.failedFuture(fate),
+                    () -> Duration.ZERO);
+
+            assertThatThrownBy(() -> deposed.propose(Command.getDefaultInstance(), Deadline.after(Duration.ofMinutes(1))))
+                    .isInstanceOf(fate.getClass());
+            assertThat(entries).hasSize(2);
         }
     }
 
