@@ -19,6 +19,7 @@ A size counts, if its version was pinned before the lock. Once such a version tu
 ## Test
 
 Three cases of `ConcurrentFilesTest.anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween`, which were seen to fail without the fix.
+That class then passed on 2,000 seeds, and the reproductions of journals 206 to 208 still pass.
 
 ## Cost
 
