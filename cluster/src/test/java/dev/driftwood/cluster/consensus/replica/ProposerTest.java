@@ -73,11 +73,13 @@ class ProposerTest {
             var entries = new CopyOnWriteArrayList<Batch>();
             var deposed = new Proposer(
                     batch -> entries.add(batch) && entries.size() == 1
-                            ? CompletableFuture.completedFuture(List.of(Reply.newBuilder().setDeferred(true).build()))
+                            ? CompletableFuture.completedFuture(
+                                    List.of(Reply.newBuilder().setDeferred(true).build()))
                             : CompletableFuture.failedFuture(fate),
                     () -> Duration.ZERO);
 
-            assertThatThrownBy(() -> deposed.propose(Command.getDefaultInstance(), Deadline.after(Duration.ofMinutes(1))))
+            assertThatThrownBy(
+                            () -> deposed.propose(Command.getDefaultInstance(), Deadline.after(Duration.ofMinutes(1))))
                     .isInstanceOf(fate.getClass());
             assertThat(entries).hasSize(2);
         }
