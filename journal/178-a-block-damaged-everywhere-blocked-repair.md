@@ -21,4 +21,4 @@ A silent voter is waited for until it is declared lost, and a majority must spea
 
 ## Cost
 
-If the only sound copy of a block is on a node that is declared lost, the shard is repaired without it, and that node's return no longer brings it back. A pull has one more status.
+If the only sound copy of a block is on a node that is declared lost, the shard is repaired without it, and [asks that node when it returns](345-a-replaced-voter-deleted-the-last-sound-copy.md). A pull has one more status.

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RepairTest extends StoreScenario {
     private static final byte[] CONTENT = random(2 * MIB);
@@ -187,5 +188,30 @@ class RepairTest extends StoreScenario {
         rig.declareLost(c);
         rig.setRoster(ids(a, b, c), outsider.id());
         eventually().until(outsider.groups()::mayBePromoted);
+    }
+
+    @Test
+    void aBlockThatOnlyAReplacedVoterHasIsFetchedWhenThatReturns(@TempDir Path away) throws IOException {
+        putOnAllThree(CONTENT);
+        a.flipBit(MIB);
+        b.flipBit(MIB);
+        // The third can say nothing of its copy for now.
+        Path third = c.files().getFirst().toPath();
+        Path sound = Files.move(third, away.resolve("sound"));
+        Files.createDirectory(third);
+        rig.declareLost(c);
+        rig.setRoster(ids(a, b, c), outsider.id());
+        outsider.store().start();
+        eventually().until(outsider.groups()::mayBePromoted);
+        rig.setRoster(ids(a, b, outsider));
+
+        Files.delete(third);
+        Files.move(sound, third);
+        rig.declareReturned(c);
+        rig.setRoster(ids(a, b, outsider));
+
+        eventually().until(() -> outsider.count("repaired.files") == 1);
+        List.of(a, b, c).forEach(Node::kill);
+        assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
     }
 }

@@ -151,6 +151,10 @@ final class StoreRig implements AutoCloseable {
         members.replaceAll(member -> member.id().equals(node.id()) ? member.withLost(true) : member);
     }
 
+    void declareReturned(Node node) {
+        members.replaceAll(member -> member.id().equals(node.id()) ? member.withLost(false) : member);
+    }
+
     void setRoster(List<NodeId> voters, NodeId... listeners) {
         epoch++;
         log.setRoster(new Roster(epoch, Set.copyOf(voters), Set.of(listeners)));

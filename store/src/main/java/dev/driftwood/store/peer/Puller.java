@@ -84,9 +84,18 @@ public final class Puller {
         return PullRange.newBuilder().setFile(file).setOffset(offset).setLength(length);
     }
 
-    /** For repair. The holders serve it after the reads that clients are waiting for. */
-    public Optional<ByteBuffer> pullInBackground(StoredFile file, long offset, int length, Deadline deadline) {
-        return pull(range(file, offset, length).setIsBackground(true).build(), Optional.empty(), deadline);
+    /**
+     * For repair. The holders serve it after the reads that clients are waiting for.
+     *
+     * @param formerHolders are asked last
+     */
+    public Optional<ByteBuffer> pullInBackground(
+            StoredFile file, long offset, int length, Collection<NodeId> formerHolders, Deadline deadline) {
+        PullRange range = range(file, offset, length).setIsBackground(true).build();
+        return pull(range, Optional.empty(), deadline)
+                .or(() -> formerHolders.stream()
+                        .flatMap(node -> askHolder(node, range, deadline).bytes().stream())
+                        .findFirst());
     }
 
     /**
@@ -119,14 +128,14 @@ public final class Puller {
     /** Whether each of the nodes answers that the range is damaged or absent there. */
     public boolean isLostOn(Collection<NodeId> nodes, StoredFile file, long offset, int length) {
         PullRange range = range(file, offset, length).setIsBackground(true).build();
-        return notGivenUp(nodes).stream()
+        return nodes.stream()
                 .map(node -> ask(node, range, PATIENCE_WITH_A_COPY, Deadline.after(PATIENCE_WITH_A_COPY))
                         .status())
                 .allMatch(status -> status == Status.DAMAGED || status == Status.ABSENT);
     }
 
     /** Waiting for the word of a node that is declared lost would keep its shard from ever replacing it. A majority must still speak. */
-    private List<NodeId> notGivenUp(Collection<NodeId> nodes) {
+    public List<NodeId> notGivenUp(Collection<NodeId> nodes) {
         ClusterMap map = maps.current();
         List<NodeId> left = nodes.stream()
                 .filter(node -> map.member(node).filter(Member::lost).isEmpty() || !liveness.isSuspect(node))
@@ -134,10 +143,15 @@ public final class Puller {
         return 2 * left.size() > nodes.size() ? left : List.copyOf(nodes);
     }
 
+    /** Whether the node is a member that is neither declared lost nor silent. */
+    public boolean isPresent(NodeId node) {
+        return maps.current().member(node).isPresent() && !liveness.isSuspect(node);
+    }
+
     /** Whether each of the nodes answers that it has nothing of the file. */
     public boolean isAbsentFrom(Collection<NodeId> nodes, StoredFile file) {
         try {
-            for (NodeId node : notGivenUp(nodes)) {
+            for (NodeId node : nodes) {
                 if (transport
                                 .call(node, FileService.SEEK, file, Deadline.after(LEAST_PATIENCE))
                                 .getStatus()

@@ -18,6 +18,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -32,6 +35,7 @@ final class Fetcher {
     private final Shards shards;
     private final Shelf shelf;
     private final Puller puller;
+    private final UnheardVoters unheard;
     private final Throttle throttle;
     private final Counter files;
     private final Counter bytes;
@@ -40,6 +44,7 @@ final class Fetcher {
         this.shards = node.shards();
         this.shelf = node.shelf();
         this.puller = puller;
+        this.unheard = new UnheardVoters(node.settings().folder().resolve("unheard"));
         this.throttle = new Throttle(node.settings().repairBytesPerSecond());
         this.files = Count.REPAIRED_FILES.in(meters);
         this.bytes = Count.REPAIRED_BYTES.in(meters);
@@ -51,17 +56,56 @@ final class Fetcher {
      * @throws IOException if it is still missing or damaged, but may yet be had
      */
     boolean fetch(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
+        List<NodeId> returned =
+                unheard.of(file).stream().filter(puller::isPresent).toList();
+        var asked = new HashSet<>(puller.notGivenUp(voters));
+        asked.addAll(returned);
+        if (fetchFrom(asked, returned, file)) {
+            forget(file);
+            return true;
+        }
+        for (NodeId voter : voters) {
+            if (!asked.contains(voter)) {
+                unheard.add(voter, file);
+            }
+        }
+        for (NodeId voter : returned) {
+            unheard.remove(voter, file);
+        }
+        return false;
+    }
+
+    /** The files that were done without, and that a voter who has since returned may have. */
+    List<StoredFile> worthAnotherTry() throws IOException {
+        var found = new ArrayList<StoredFile>();
+        for (NodeId voter : unheard.all()) {
+            if (puller.isPresent(voter)) {
+                found.addAll(unheard.filesOf(voter));
+            }
+        }
+        return found;
+    }
+
+    /** Says that nobody need be asked for the file any more. */
+    void forget(StoredFile file) throws IOException {
+        for (NodeId voter : unheard.of(file)) {
+            unheard.remove(voter, file);
+        }
+    }
+
+    private boolean fetchFrom(Set<NodeId> asked, List<NodeId> returned, StoredFile file)
+            throws IOException, InterruptedException {
         try {
-            return shelf.confirm(file) || rebuild(file, voters);
+            return shelf.confirm(file) || rebuild(file, asked, returned);
         } catch (IOException failure) {
-            if (puller.isAbsentFrom(voters, file)) {
+            if (puller.isAbsentFrom(asked, file)) {
                 return false;
             }
             throw failure;
         }
     }
 
-    private boolean rebuild(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
+    private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> returned) throws IOException, InterruptedException {
         shelf.space().demand(file.getSize());
         ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
         BlockSums sums = new BlockSums(file.getTicket());
@@ -71,12 +115,12 @@ final class Fetcher {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
                 int length = (int) Math.min(most, file.getSize() - at);
-                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part)) {
+                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part, returned)) {
                     sums.add(part.flip());
                 } else if (length > BLOCK_BYTES) {
                     blockByBlockUntil = at + length;
                     continue;
-                } else if (puller.isLostOn(voters, file, at, length) && !puller.isAbsentFrom(voters, file)) {
+                } else if (puller.isLostOn(asked, file, at, length) && !puller.isAbsentFrom(asked, file)) {
                     isWhole = false;
                     sums.addLostBlock(part.put(new byte[length]).flip());
                 } else {
@@ -110,10 +154,10 @@ final class Fetcher {
         }
     }
 
-    private boolean pull(StoredFile file, long offset, ByteBuffer into) throws InterruptedException {
+    private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> returned) throws InterruptedException {
         int length = into.remaining();
         throttle.take(length);
-        Optional<ByteBuffer> pulled = puller.pullInBackground(file, offset, length, Deadline.after(CHUNK_PATIENCE));
+        Optional<ByteBuffer> pulled = puller.pullInBackground(file, offset, length, returned, Deadline.after(CHUNK_PATIENCE));
         pulled.ifPresent(into::put);
         bytes.increment(pulled.isPresent() ? length : 0);
         return pulled.isPresent();

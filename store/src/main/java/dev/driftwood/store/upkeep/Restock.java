@@ -172,7 +172,9 @@ final class Restock implements Chore.Round {
         boolean named = node.shards()
                 .readHere(shard, (view, _) -> view.names(file.getTicket()))
                 .orElseThrow(() -> new IOException("the replica is not running"));
-        if (named && !fetcher.fetch(file, roster.voters()) && isStillNamed(file)) {
+        if (!named) {
+            fetcher.forget(file);
+        } else if (!fetcher.fetch(file, roster.voters()) && isStillNamed(file)) {
             log.error(
                     "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
                     shard,

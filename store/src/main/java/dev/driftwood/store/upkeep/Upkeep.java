@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the chores: two for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the chores: four for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class Upkeep implements Losses, AutoCloseable {
@@ -80,6 +80,7 @@ public final class Upkeep implements Losses, AutoCloseable {
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
+                new Chore("store-ask-returned", RESTING_INTERVAL, this::askReturnedVoters),
                 new Chore(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
@@ -112,6 +113,15 @@ public final class Upkeep implements Losses, AutoCloseable {
         if (crew != null && crew.restock().report(file) && how instanceof DamagedFileException) {
             damaged.increment();
             log.warn("{}. It will be repaired from another holder", how.getMessage());
+        }
+    }
+
+    private void askReturnedVoters() throws IOException {
+        for (StoredFile file : fetcher.worthAnotherTry()) {
+            Crew crew = crews.get(node.shards().of(file.getTicket()));
+            if (crew != null) {
+                crew.restock().report(file);
+            }
         }
     }
 
