@@ -38,6 +38,13 @@ record Configurations(RaftServer.Division division, State state) {
     RaftConfiguration latest() {
         long applied = state.context().roster().index();
         RaftConfiguration latest = division.getRaftConf();
+        if (latest.getLogEntryIndex() >= applied) {
+            return latest;
+        }
+        // An entry can be applied before the append that holds the monitor has put its configuration back.
+        synchronized (division) {
+            latest = division.getRaftConf();
+        }
         if (latest.getLogEntryIndex() < applied) {
             throw forgotten(applied, latest);
         }

@@ -20,6 +20,7 @@ public final class LastCopy {
     /** Takes all of the log as committed, and stops listening to peers. */
     public static boolean applyWholeLog(Raft raft, Deadline deadline) throws CallFailed {
         LogPosition end = raft.end();
+        raft.forgetLeadersHistories();
         raft.hear(new NodeId("operator", 0), raft.term() + 1, end);
         return raft.awaitApplied(end.index(), deadline)
                 && raft.shutOutPeersIf(() -> raft.end().equals(end));

@@ -229,6 +229,11 @@ public final class Raft implements AutoCloseable {
         inbound.hear(leader, term, committed);
     }
 
+    /** See {@link ForkDetector#forgetClaims}. */
+    void forgetLeadersHistories() {
+        forks.forgetClaims();
+    }
+
     /** Whether it has applied nothing for a while. */
     public boolean isQuiet() {
         return applier.isQuiet();
