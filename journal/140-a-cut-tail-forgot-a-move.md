@@ -30,3 +30,7 @@ was seen to fail with that form.
 ## Cost
 
 A conflicting append is preceded by one local heartbeat. An election reads the headers of the entries since the last configuration. One more private method of Ratis is called.
+
+## What was tried against it
+
+A second reader looked for sound states in which the checks stop a node: after a snapshot, a split, a revival or a refused write. One was found, in [entry 347](347-a-configuration-was-missed-while-it-was-put-back.md).

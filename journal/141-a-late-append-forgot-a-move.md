@@ -21,3 +21,7 @@ The check of [journal 140](140-a-cut-tail-forgot-a-move.md) covers this too.
 ## Cost
 
 One look-up in memory for each append.
+
+## What was tried against it
+
+A second reader traced copies that are partly held, compacted or from an earlier term, and one that follows a failed cut, and found none that is confirmed unsynced. Nothing was run.

@@ -19,3 +19,7 @@ It keeps the greater position.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader followed the position into the witnesses' records, which also keep the greater one. Nothing was run.

@@ -21,3 +21,7 @@ that receipt.
 ## Cost
 
 The protocol changed: pages and receipts have one more field.
+
+## What was tried against it
+
+A second reader traced pages across a reopening, a discard and a refused write, and found none that is taken late. Nothing was run.

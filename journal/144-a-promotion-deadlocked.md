@@ -20,3 +20,7 @@ limit that stops the node, since a stalled disk holds it too, and that must cost
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader asked whether an old entry could make a listener a follower wrongly. Ratis itself does the same for such an entry. Nothing was run.

@@ -19,3 +19,7 @@ A removed replica keeps its term, and Ratis ignores the term of a peer that is b
 ## Cost
 
 One election in such a move.
+
+## What was tried against it
+
+A second reader found by reading no way for a peer to depose each new leader in turn. Nothing was run.

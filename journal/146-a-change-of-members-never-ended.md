@@ -20,3 +20,7 @@ Only a page beyond the furthest so far counts as a newcomer's progress, and `Lea
 ## Cost
 
 A transfer that breaks off late may take one more attempt at the change.
+
+## What was tried against it
+
+A second reader traced a large transfer that breaks off late. It costs one more attempt, as said above. Nothing was run.

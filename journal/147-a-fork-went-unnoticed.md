@@ -21,3 +21,7 @@ fix. That kept only the earliest digest that the follower had yet to reach, so b
 ## Cost
 
 A CRC-32C of each entry at each replica, and a field more in the state and two in each message. A fork in a quiet shard's very last entry may be noticed only with the next entry.
+
+## What was tried against it
+
+A second reader traced the digest through splits, snapshots, deferred commands and states that stand still, and found it alike on all replicas. A revival did raise a false alarm: see [entry 346](346-a-revival-was-taken-for-a-fork.md).

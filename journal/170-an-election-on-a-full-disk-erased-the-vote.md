@@ -23,3 +23,7 @@ save off at every byte that it changes. The first reproduction now reads all 24 
 ## Cost
 
 The format of `raft-meta` has changed, and it takes 8 KiB. A vote takes two syncs, as before. It is one more place where we reach into Ratis by reflection.
+
+## What was tried against it
+
+A second reader traced a crash or a refusal at each step of a save and of the mending at a start, and found no vote that is lost. Nothing was run.

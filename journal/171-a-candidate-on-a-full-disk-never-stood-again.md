@@ -31,3 +31,7 @@ Only the first call of each kind fails, and the run takes too long for the suite
 ## Cost
 
 A closed replica serves no reads. A failed sync of an object's file or of a witness's record still stops the node, and so does a full disk at its very first start.
+
+## What was tried against it
+
+A second reader traced refusals during a cut, a snapshot's installation, a split and a discard, and checked that a closed replica's files are not swept. No loss was found, by reading. On a disk that turns read-only the node still stops, at its next write of the ledger.

@@ -26,3 +26,7 @@ any I/O error damage, and now only one in a read. The first reproduction now dis
 ## Cost
 
 Opening a replica reads its log twice, the second time from the page cache. Damage that shows in a way that is not on the list stops the node, where it used to be mended.
+
+## What was tried against it
+
+A second reader went through the callers of `Damaged`, and found no refusal that leads to a discard. Nothing was run.

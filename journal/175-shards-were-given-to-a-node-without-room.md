@@ -23,3 +23,7 @@ keeps a repair that nobody else can take. A newcomer no longer makes its shard s
 
 A shard stays at two copies while every node that could take it is below its reserve, even one that still has the shard's files. Uploads can fail until the roll call has noticed,
 and the map's group must be up for that. A newcomer that is sent the same state again and again counts as making progress. The roll call's messages have new fields.
+
+## What was tried against it
+
+A second reader looked for a move whose calling off loses a copy, and found none, since the voters stay. Nothing was run.

@@ -28,3 +28,7 @@ it has missed more than fits, or its ballast is gone, reads wait for room or for
 
 That last wait is a known issue in the README, and `OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` shows it. A fix would let a new leader
 serve reads before its first entry is committed, when it knows that all before it are. That was not tried.
+
+## What was tried against it
+
+A second reader checked that a spared voter is never counted for an entry that it was not sent. Nothing was run.

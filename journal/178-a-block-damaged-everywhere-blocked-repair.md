@@ -22,3 +22,7 @@ A silent voter is waited for until it is declared lost, and a majority must spea
 ## Cost
 
 If the only sound copy of a block is on a node that is declared lost, the shard is repaired without it, and [asks that node when it returns](345-a-replaced-voter-deleted-the-last-sound-copy.md). A pull has one more status.
+
+## What was tried against it
+
+A second reader found that doing without a lost voter could destroy the last sound copy, which [entry 345](345-a-replaced-voter-deleted-the-last-sound-copy.md) mends. By reading, a voter whose file has a block that is lost everywhere still does not mend that file's other blocks.

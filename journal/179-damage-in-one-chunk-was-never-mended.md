@@ -20,3 +20,7 @@ The first reproduction now passes.
 ## Cost
 
 A pull that fails at every holder is followed by one more, for its first block.
+
+## What was tried against it
+
+A second reader traced short last blocks and a local copy that is damaged in the same chunk, and found nothing. Nothing was run.

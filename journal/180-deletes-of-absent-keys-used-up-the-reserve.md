@@ -21,3 +21,7 @@ from that look, and writes nothing. Any other is sent again, and may use the res
 
 On full disks a delete takes two more round trips, and one of an absent key gets 204 without a version. The campaigns' checker takes that reply for a sight of the missing
 key. A write has one more field. The deletes of functions are as before, since no invocation is accepted on full disks.
+
+## What was tried against it
+
+A second reader traced a delete that is in doubt and one that races a put, and found no wrong answer. Nothing was run.
