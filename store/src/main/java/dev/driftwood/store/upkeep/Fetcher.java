@@ -105,7 +105,8 @@ final class Fetcher {
         }
     }
 
-    private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> returned) throws IOException, InterruptedException {
+    private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> returned)
+            throws IOException, InterruptedException {
         shelf.space().demand(file.getSize());
         ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
         BlockSums sums = new BlockSums(file.getTicket());
@@ -154,10 +155,12 @@ final class Fetcher {
         }
     }
 
-    private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> returned) throws InterruptedException {
+    private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> returned)
+            throws InterruptedException {
         int length = into.remaining();
         throttle.take(length);
-        Optional<ByteBuffer> pulled = puller.pullInBackground(file, offset, length, returned, Deadline.after(CHUNK_PATIENCE));
+        Optional<ByteBuffer> pulled =
+                puller.pullInBackground(file, offset, length, returned, Deadline.after(CHUNK_PATIENCE));
         pulled.ifPresent(into::put);
         bytes.increment(pulled.isPresent() ? length : 0);
         return pulled.isPresent();

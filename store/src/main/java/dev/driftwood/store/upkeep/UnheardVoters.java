@@ -66,7 +66,8 @@ record UnheardVoters(Path root) {
     }
 
     private Path noteOf(NodeId voter, StoredFile file) {
-        return folderOf(voter).resolve(UUID.nameUUIDFromBytes(file.toByteArray()).toString());
+        return folderOf(voter)
+                .resolve(UUID.nameUUIDFromBytes(file.toByteArray()).toString());
     }
 
     private static Stream<File> entriesOf(Path folder) {
