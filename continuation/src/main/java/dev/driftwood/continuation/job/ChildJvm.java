@@ -24,6 +24,9 @@ public final class ChildJvm {
     /** What a small JVM needs beside its heap. One with the optimising JIT needs three times as much. */
     private static final long JVM_BYTES = 64L << 20;
 
+    /** Slow, but it prepares a small module in the 44 MiB that a node with the least memory has for that. */
+    private static final List<String> SMALLEST_JVM = List.of("-Xint", "-Xms4m", "-Xmn2m");
+
     /** For less, the optimising JIT takes more time than it saves. */
     private static final long LONG_RUNNING_INPUT_BYTES = 12L << 20;
 
@@ -88,17 +91,15 @@ public final class ChildJvm {
                 "-n" + Job.NICENESS,
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + Math.max(LEAST_HEAP_BYTES, heapBytes),
-                "-Xms" + LEAST_HEAP_BYTES,
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=" + (inputBytes < LONG_RUNNING_INPUT_BYTES ? 1 : 4),
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Djava.io.tmpdir=" + job.file(""),
-                "-cp",
-                System.getProperty("java.class.path"),
-                main.getName(),
-                job.file("").toString()));
+                "-Djava.io.tmpdir=" + job.file("")));
+        boolean isCramped = job.memoryLimitBytes() < JVM_BYTES;
+        command.addAll(isCramped ? SMALLEST_JVM : List.of("-Xms" + LEAST_HEAP_BYTES));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName(), job.file("").toString()));
         command.addAll(List.of(arguments));
         return new ProcessBuilder(command);
     }

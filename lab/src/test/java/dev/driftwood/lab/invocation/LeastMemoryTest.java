@@ -1,5 +1,8 @@
 package dev.driftwood.lab.invocation;
 
+import dev.driftwood.continuation.prepare.PreparedCache;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.lab.client.DriftwoodClient;
@@ -14,10 +17,15 @@ class LeastMemoryTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
 
+    /** It is empty, so the nodes must prepare the function themselves. */
+    @TempDir
+    static Path cache;
+
     @Test
     void nodesWithTheLeastMemoryStoreObjectsAndRunFunctions() {
-        var cluster = TestCluster.on(LAB.start(ClusterSpec.of(3, 0).withSetting("memory", "512m")));
+        var cluster = new TestCluster(LAB.start(ClusterSpec.of(3, 0).withSetting("memory", "512m").withJvmOptions("-D" + PreparedCache.PROPERTY + "=" + cache)));
         DriftwoodClient owner = cluster.client();
+        Retrying.untilOk(TestCluster.PATIENCE, () -> owner.createBucket("test"));
         cluster.deployGuest("chatter", "chatter");
 
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.put("test/large", new byte[8 << 20]));
