@@ -99,7 +99,11 @@ public final class ChildJvm {
                 "-Djava.io.tmpdir=" + job.file("")));
         boolean isCramped = job.memoryLimitBytes() < JVM_BYTES;
         command.addAll(isCramped ? SMALLEST_JVM : List.of("-Xms" + LEAST_HEAP_BYTES));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName(), job.file("").toString()));
+        command.addAll(List.of(
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName(),
+                job.file("").toString()));
         command.addAll(List.of(arguments));
         return new ProcessBuilder(command);
     }

@@ -1,17 +1,17 @@
 package dev.driftwood.lab.invocation;
 
-import dev.driftwood.continuation.prepare.PreparedCache;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.prepare.PreparedCache;
 import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.Retrying;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class LeastMemoryTest {
     @RegisterExtension
@@ -23,7 +23,9 @@ class LeastMemoryTest {
 
     @Test
     void nodesWithTheLeastMemoryStoreObjectsAndRunFunctions() {
-        var cluster = new TestCluster(LAB.start(ClusterSpec.of(3, 0).withSetting("memory", "512m").withJvmOptions("-D" + PreparedCache.PROPERTY + "=" + cache)));
+        var cluster = new TestCluster(LAB.start(ClusterSpec.of(3, 0)
+                .withSetting("memory", "512m")
+                .withJvmOptions("-D" + PreparedCache.PROPERTY + "=" + cache)));
         DriftwoodClient owner = cluster.client();
         Retrying.untilOk(TestCluster.PATIENCE, () -> owner.createBucket("test"));
         cluster.deployGuest("chatter", "chatter");
