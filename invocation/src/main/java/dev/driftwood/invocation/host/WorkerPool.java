@@ -12,6 +12,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * beside it, and the kernel shares the core between them. It keeps the others out for its {@link #TENURE}: sharing
  * makes everything that runs late, and gains nothing for what was due later anyway.
  * A turn that stalls, waiting for memory, gives up its place at once, and that time is no sign of busy cores.
+ *
+ * <p>A forecast can be wrong, and long turns that all share the cores would all end too late. So once enough of a function's
+ * short turns have overstayed to fill the cores, its other short turns are <em>held back</em> until one of those ends.
  */
 public final class WorkerPool implements Workers, Stalls {
     private static final Duration SLICE = Duration.ofMillis(50);
@@ -47,9 +54,15 @@ public final class WorkerPool implements Workers, Stalls {
 
     private static final int DUE_AFTER_CPU_TIMES = 2;
 
+    /** A function may compute for half of the time that its invocation has, so a turn needs half a core. */
+    private static final int OVERSTAYERS_ON_A_CORE = 2;
+
+    private static final Duration FORECAST_SLACK = Duration.ofMillis(2);
+
     /** Each keeps a thread. Any more keep their places too. */
     private static final int MOST_STALLED = 32;
 
+    private static final Comparator<Turn> BY_DUE = (a, b) -> Long.signum(a.dueAt - b.dueAt);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<Turn> CURRENT = new ThreadLocal<>();
 
@@ -58,6 +71,7 @@ public final class WorkerPool implements Workers, Stalls {
     private final Lane longLane;
     private final Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
     private final CoreShare share = new CoreShare();
+    private final Map<String, PriorityQueue<Turn>> heldBackByCode = new HashMap<>();
     private int stalled;
     private boolean isTimerSet;
 
@@ -66,18 +80,35 @@ public final class WorkerPool implements Workers, Stalls {
 
     private static final class Turn {
         final Lane lane;
+        final String code;
         final long dueAt;
         final long expectedNanos;
         final Supplier<Step> guest;
         final CompletableFuture<Step> next = new CompletableFuture<>();
-        final long queuedAt = System.nanoTime();
+        long queuedAt;
+        boolean wasHeldBack;
         long startedAt;
+        volatile long cpuBefore;
+        volatile @Nullable Thread thread;
 
-        Turn(Lane lane, long dueAt, long expectedNanos, Supplier<Step> guest) {
+        Turn(Lane lane, String code, long dueAt, long expectedNanos, Supplier<Step> guest) {
             this.lane = lane;
+            this.code = code;
             this.dueAt = dueAt;
             this.expectedNanos = expectedNanos;
             this.guest = guest;
+        }
+
+        /** Whether it has outlasted its slice by computing, and not only because its thread had to wait. */
+        boolean overstays(long now) {
+            Thread runner = thread;
+            return now - startedAt >= SLICE.toNanos() && runner != null && runner.getState() == Thread.State.RUNNABLE
+ && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
+        }
+
+        long cpuNanos() {
+            Thread runner = thread;
+            return runner == null ? 0 : THREADS.getThreadCpuTime(runner.threadId()) - cpuBefore;
         }
     }
 
@@ -95,7 +126,7 @@ public final class WorkerPool implements Workers, Stalls {
         long allowedNanos =
                 attempt.journey().isAwaited() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
-        var turn = new Turn(lane, attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
+        var turn = new Turn(lane, attempt.journey().code(), attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
         if (attempt.journey().leg().kind() != Leg.Kind.READ) {
             // Placement has spoken for a leg that reads, on the node that chose where it runs.
             attempt.journey().joinsQueue(waitFor(rest.isShort()));
@@ -146,7 +177,47 @@ public final class WorkerPool implements Workers, Stalls {
         return timeFor(longLane.waitingNanos
                 + longLane.runningNanos(now)
                 + shortLane.waitingNanos
-                + shortLane.runningNanos(now));
+                + shortLane.runningNanos(now)
+                + heldBackNanos());
+    }
+
+    /** Each is expected to compute as much as the longest running turn of its function has. */
+    private long heldBackNanos() {
+        long nanos = 0;
+        for (var held : heldBackByCode.entrySet()) {
+            nanos += held.getValue().size()
+                    * runningOf(held.getKey()).mapToLong(Turn::cpuNanos).max().orElse(0);
+        }
+        return nanos;
+    }
+
+    private Stream<Turn> runningOf(String code) {
+        return shortLane.running.stream().filter(turn -> turn.code.equals(code));
+    }
+
+    /** How many more of the function's turns may overstay. It goes by what they get, since the cores may be shared. */
+    private int roomToOverstay(String code, long now) {
+        int overstayers = 0;
+        double coresUsed = 0;
+        for (Turn turn : shortLane.running) {
+            if (turn.overstays(now) && turn.code.equals(code)) {
+                overstayers++;
+                coresUsed += (double) turn.cpuNanos() / (double) (now - turn.startedAt);
+            }
+        }
+        long fitting = Math.round(OVERSTAYERS_ON_A_CORE * Math.min(cores, coresUsed));
+        return (int) Math.max(cores, fitting) - overstayers;
+    }
+
+    /** They go back one for each free place, so that the lane's queue never shows them to other functions. */
+    private void releaseHeldBack(long now) {
+        heldBackByCode.forEach((code, held) -> {
+            long onTheirWay = runningOf(code).filter(turn -> turn.wasHeldBack && !turn.overstays(now)).count();
+            for (long room = roomToOverstay(code, now) - onTheirWay; room > 0 && !held.isEmpty(); room--) {
+                shortLane.add(held.remove());
+            }
+        });
+        heldBackByCode.values().removeIf(PriorityQueue::isEmpty);
     }
 
     /** Like {@link #waitFor} a long turn, but takes no lock. Empty once the running turns have outlasted their forecast. */
@@ -172,11 +243,12 @@ public final class WorkerPool implements Workers, Stalls {
 
     private void dispatch() {
         long now = System.nanoTime();
+        releaseHeldBack(now);
         shortLane.startWhatFits(now);
         longLane.startWhatFits(now);
         Duration backlog = waitFor(false);
         freeAt = backlog.isZero() ? null : Deadline.after(backlog);
-        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty())) {
+        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && heldBackByCode.isEmpty())) {
             isTimerSet = true;
             CompletableFuture.delayedExecutor(SLICE.toNanos() / 2, TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::onTimer);
@@ -191,7 +263,7 @@ public final class WorkerPool implements Workers, Stalls {
     private final class Lane {
         final int maxRunning;
         final long tenureNanos;
-        final PriorityQueue<Turn> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.dueAt - b.dueAt));
+        final PriorityQueue<Turn> waiting = new PriorityQueue<>(BY_DUE);
         final SequencedSet<Turn> waitingByArrival = new LinkedHashSet<>();
         final List<Turn> running = new ArrayList<>();
         long waitingNanos;
@@ -202,6 +274,7 @@ public final class WorkerPool implements Workers, Stalls {
         }
 
         void add(Turn turn) {
+            turn.queuedAt = System.nanoTime();
             waiting.add(turn);
             waitingByArrival.add(turn);
             waitingNanos += turn.expectedNanos;
@@ -215,14 +288,24 @@ public final class WorkerPool implements Workers, Stalls {
         }
 
         private @Nullable Turn startNext(long now) {
+            while (this == shortLane && !waiting.isEmpty() && roomToOverstay(waiting.element().code, now) <= 0) {
+                Turn turn = removeFirst();
+                turn.wasHeldBack = true;
+                heldBackByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            }
             if (waiting.isEmpty() || running.size() >= maxRunning || inTheWayOf(waiting.element(), now) >= cores) {
                 return null;
             }
+            Turn turn = removeFirst();
+            turn.startedAt = now;
+            running.add(turn);
+            return turn;
+        }
+
+        private Turn removeFirst() {
             Turn turn = waiting.remove();
             waitingByArrival.remove(turn);
             waitingNanos -= turn.expectedNanos;
-            turn.startedAt = now;
-            running.add(turn);
             return turn;
         }
 
@@ -237,13 +320,14 @@ public final class WorkerPool implements Workers, Stalls {
         }
 
         private @Nullable Turn take(Turn turn) {
-            long cpuBefore = THREADS.getCurrentThreadCpuTime();
+            turn.cpuBefore = THREADS.getCurrentThreadCpuTime();
+            turn.thread = Thread.currentThread();
             try {
                 turn.next.complete(turn.guest.get());
             } catch (RuntimeException | Error e) {
                 turn.next.completeExceptionally(e);
             }
-            long cpuNanos = THREADS.getCurrentThreadCpuTime() - cpuBefore;
+            long cpuNanos = THREADS.getCurrentThreadCpuTime() - turn.cpuBefore;
             synchronized (WorkerPool.this) {
                 share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
                 running.remove(turn);

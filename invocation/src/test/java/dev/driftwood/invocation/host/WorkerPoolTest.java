@@ -8,6 +8,9 @@ import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Request;
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,33 @@ class WorkerPoolTest {
 
         assertThat(pool.run(attempt(Duration.ofMillis(1)), () -> Step.Abandoned.CANCELLED))
                 .isNotNull();
+    }
+
+    @Test
+    void turnsThatComputeFarLongerThanExpectedDoNotAllShareTheCoreAndHoldUpNoOtherFunction() {
+        List<Thread> callers = IntStream.range(0, 20)
+                .mapToObj(_ -> Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofMillis(1)), () -> {
+                    started.release();
+                    while (!end.isDone()) {
+                        Thread.onSpinWait();
+                    }
+                    return end.join();
+                })))
+                .toList();
+        while (callers.stream().anyMatch(caller -> caller.getState() != Thread.State.WAITING)) {
+            Thread.onSpinWait();
+        }
+
+        // It is due after all of those, so it starts only once each has started or has been held back.
+        pool.run(Attempt.beginEarly(ofAnotherFunction(), new Journey.Stop("node", new Habits())), () -> Step.Abandoned.CANCELLED);
+        assertThat(started.availablePermits()).isLessThan(15);
+
+        end.complete(Step.Abandoned.CANCELLED);
+        started.acquireUninterruptibly(callers.size());
+    }
+
+    private static Request ofAnotherFunction() {
+        return Request.newBuilder().setCode(Code.newBuilder().setHash("another")).build();
     }
 
     @Test
