@@ -65,7 +65,8 @@ final class TriggerBodies {
             String written,
             Json.Problem error,
             @Nullable String invocation,
-            List<String> writes) {
+            List<String> writes,
+ int unlistedWrites) {
         static Failure of(Event event, String callersPrefix) {
             DeliveryFailure failure = event.getFailure();
             String id = failure.getDelivery();
@@ -75,7 +76,8 @@ final class TriggerBodies {
                     Instant.ofEpochMilli(event.getWrittenMillis()).toString(),
                     new Json.Problem(failure.getCode(), failure.getMessage()),
                     !id.isEmpty() && id.startsWith(callersPrefix) ? id.substring(callersPrefix.length()) : null,
-                    failure.getWritesList());
+                    failure.getWritesList(),
+ failure.getUnlistedWrites());
         }
     }
 

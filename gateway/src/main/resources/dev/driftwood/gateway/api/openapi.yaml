@@ -748,14 +748,15 @@ components:
     TriggerFailure:
       type: object
       additionalProperties: false
-      required: [object, version, written, error, invocation, writes]
+      required: [object, version, written, error, invocation, writes, unlisted_writes]
       properties:
         object: {type: string}
         version: {type: integer}
         written: {type: string, format: date-time}
         error: {$ref: "#/components/schemas/Problem"}
         invocation: {type: [string, "null"], description: "Its id, or null if the function was not invoked"}
-        writes: {type: array, items: {type: string}, description: The first 8 objects that it wrote before it failed}
+        writes: {type: array, items: {type: string}, description: "The object of each write that it made before it failed, as far as they fit in 96 KiB"}
+        unlisted_writes: {type: integer, description: "How many did not fit. The invocation's record has them all"}
     Invocation:
       type: object
       additionalProperties: false

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import com.google.protobuf.CodedOutputStream;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.AppliedWrite;
@@ -41,7 +42,9 @@ final class Deliveries {
     static final int MAX_EXTENSIONS = 12;
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
-    private static final int MAX_WRITES_LISTED = 8;
+
+    /** A failure has to fit in a shard's answer to a listing. The invocation's own record has every write. */
+    private static final int MAX_WRITES_BYTES = 96 << 10;
 
     private final Table homes;
 
@@ -109,14 +112,18 @@ final class Deliveries {
 
     private static DeliveryFailure failureOf(EntryOrBuilder ended) {
         Fault fault = ended.getEnding().getFault();
-        return DeliveryFailure.newBuilder()
+        DeliveryFailure.Builder failure = DeliveryFailure.newBuilder()
                 .setCode(shortened(fault.getCode()))
                 .setMessage(shortened(fault.getMessage()))
-                .setDelivery(ended.getRequest().getId())
-                .addAllWrites(ended.getWritesList().stream()
-                        .limit(MAX_WRITES_LISTED)
-                        .map(AppliedWrite::getKey)
-                        .toList())
+                .setDelivery(ended.getRequest().getId());
+        int bytes = 0;
+        for (AppliedWrite write : ended.getWritesList()) {
+            bytes += CodedOutputStream.computeStringSize(DeliveryFailure.WRITES_FIELD_NUMBER, write.getKey());
+            if (bytes <= MAX_WRITES_BYTES) {
+                failure.addWrites(write.getKey());
+            }
+        }
+        return failure.setUnlistedWrites(ended.getWritesCount() - failure.getWritesCount())
                 .build();
     }
 

@@ -10,14 +10,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * A dispatcher's place in one trigger's queue in one shard. It looks a bounded distance ahead, so an event that cannot be
- * sent yet does not hold up those behind it, and the rest of the backlog stays on disk. One object's events are sent in
- * order, each after the one before has ended. Its dispatcher guards it.
+ * A dispatcher's place in one trigger's queue in one shard. It remembers a bounded number of events at the head, and the rest
+ * of the backlog stays on disk. While none of those can be sent, a {@link QueueSweep} goes through the rest, so an event that
+ * cannot be sent yet never holds up other objects. One object's events are sent in order, each after the one before has
+ * ended. Its dispatcher guards it.
  */
 final class QueueCursor {
     static final int LOOK_AHEAD = 128;
@@ -26,7 +26,7 @@ final class QueueCursor {
     static final int MAX_RUNNING = 16;
 
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
-    private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(2);
+    static final Duration LONGEST_BACKOFF = Duration.ofSeconds(2);
 
     /** An event whose invocation the platform failed waits this long, and twice as long after each further failure. */
     private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
@@ -35,7 +35,6 @@ final class QueueCursor {
         final KeyHash object;
         long dueNanos;
         long backoffNanos = FIRST_BACKOFF.toNanos();
-        boolean isBeingSent;
 
         Pending(KeyHash object, long dueNanos) {
             this.object = object;
@@ -45,15 +44,17 @@ final class QueueCursor {
 
     private final long subscription;
     private final Map<Long, Pending> bySerial = new LinkedHashMap<>();
+    private final Set<Long> beingSent = new HashSet<>();
+    private final QueueSweep sweep;
     private long readThrough;
-    private int sending;
 
-    QueueCursor(long subscription) {
+    QueueCursor(long subscription, long now) {
         this.subscription = subscription;
+        sweep = new QueueSweep(subscription, now);
     }
 
     int sending() {
-        return sending;
+        return beingSent.size();
     }
 
     /** The first event that may be sent now. A caller that does send it calls {@link #begin} and {@link #finish}. */
@@ -68,22 +69,34 @@ final class QueueCursor {
         return firstDue(outbox, range, running, now).or(() -> {
             readAhead(outbox, now);
             return firstDue(outbox, range, running, now);
-        });
+        }).or(() -> bySerial.size() < LOOK_AHEAD
+                ? Optional.empty()
+                : sweep.next(outbox, readThrough, event -> maySend(event, outbox, range, running), now));
+    }
+
+    private boolean maySend(Event event, OutboxView outbox, HashRange range, List<KeyHash> running) {
+        KeyHash object = KeyHash.of(event.getObject());
+        return range.contains(object)
+                && !running.contains(object)
+                && !beingSent.contains(event.getSerial())
+                && outbox.isFirstOfItsObject(subscription, event);
     }
 
     void begin(Event event) {
-        Objects.requireNonNull(bySerial.get(event.getSerial())).isBeingSent = true;
-        sending++;
+        beingSent.add(event.getSerial());
+        sweep.begin(event);
     }
 
     void finish(Event event, EventSender.Result result, long now) {
-        sending--;
+        beingSent.remove(event.getSerial());
+        if (result == EventSender.Result.TAKEN) {
+            sweep.sawProgress();
+        }
         Pending pending = bySerial.get(event.getSerial());
         if (pending == null || result == EventSender.Result.TAKEN) {
             bySerial.remove(event.getSerial());
             return;
         }
-        pending.isBeingSent = false;
         if (result == EventSender.Result.DEFERRED) {
             pending.dueNanos = now + pending.backoffNanos;
             pending.backoffNanos = Math.min(2 * pending.backoffNanos, LONGEST_BACKOFF.toNanos());
@@ -95,7 +108,7 @@ final class QueueCursor {
         for (var rows = bySerial.entrySet().iterator(); rows.hasNext(); ) {
             var row = rows.next();
             Pending pending = row.getValue();
-            if (pending.isBeingSent || now - pending.dueNanos < 0 || busy.contains(pending.object)) {
+            if (beingSent.contains(row.getKey()) || now - pending.dueNanos < 0 || busy.contains(pending.object)) {
                 busy.add(pending.object);
                 continue;
             }
@@ -109,12 +122,15 @@ final class QueueCursor {
         return Optional.empty();
     }
 
+    static long delayNanos(Event event) {
+        return event.getRetries() == 0 ? 0 : FIRST_RETRY_DELAY.toNanos() << (event.getRetries() - 1);
+    }
+
     private void readAhead(OutboxView outbox, long now) {
         outbox.events(subscription, Stage.WAITING, readThrough)
                 .limit(LOOK_AHEAD - bySerial.size())
                 .forEach(event -> {
-                    long delay = event.getRetries() == 0 ? 0 : FIRST_RETRY_DELAY.toNanos() << (event.getRetries() - 1);
-                    bySerial.put(event.getSerial(), new Pending(KeyHash.of(event.getObject()), now + delay));
+                    bySerial.put(event.getSerial(), new Pending(KeyHash.of(event.getObject()), now + delayNanos(event)));
                     readThrough = event.getSerial();
                 });
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 public final class TriggerBacklogs {
     /** What the shards that answered came to. */
     public record Partial<T>(T value, int unreachableShards) {}
+
+    /** For one list of failures, each of which may name thousands of writes. */
+    private static final int MAX_FAILURES_BYTES = 1 << 20;
 
     private final Outboxes outboxes;
     private final MapCache maps;
@@ -107,9 +111,11 @@ public final class TriggerBacklogs {
     }
 
     private static List<Event> newestOf(List<Event> these, List<Event> those, int limit) {
+        var bytes = new AtomicLong();
         return Stream.concat(these.stream(), those.stream())
                 .sorted(Comparator.comparingLong(Event::getWrittenMillis).reversed())
                 .limit(limit)
+                .takeWhile(event -> bytes.addAndGet(event.getSerializedSize()) <= MAX_FAILURES_BYTES)
                 .toList();
     }
 }

@@ -74,7 +74,7 @@ final class TriggerDispatcher {
                 .removeIf(row ->
                         !waiting.containsKey(row.getKey()) && row.getValue().sending() == 0);
         windows.values().removeIf(window -> window.sending == 0 && window.isOpen(now));
-        waiting.keySet().forEach(id -> cursors.computeIfAbsent(id, _ -> new QueueCursor(id.subscription())));
+        waiting.keySet().forEach(id -> cursors.computeIfAbsent(id, _ -> new QueueCursor(id.subscription(), now)));
 
         for (Queue<QueueId> turns = new ArrayDeque<>(cursors.keySet()); !turns.isEmpty(); ) {
             QueueId id = turns.remove();

@@ -23,6 +23,16 @@ import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.store.wire.DeliveryFailure;
+import dev.driftwood.store.wire.OutboxQuery;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -94,6 +104,113 @@ class TriggerDispatcherTest {
     }
 
     @Test
+    void howeverManyEventsAreDeferredOtherObjectsGoOnAndEachKeepsItsOrder() {
+        IntStream.range(0, 3 * QueueCursor.LOOK_AHEAD).forEach(key -> write("box/blocked" + key % 200, 1));
+        IntStream.range(0, 30).forEach(key -> write("box/fine" + key % 3, 1));
+        Map<String, List<Long>> versions = new HashMap<>();
+        Set<String> freed = new HashSet<>(Set.of("box/fine0", "box/fine1", "box/fine2"));
+        onSend = (subscription, event) -> {
+            if (!freed.contains(event.getObject())) {
+                return Result.DEFERRED;
+            }
+            versions.computeIfAbsent(event.getObject(), _ -> new ArrayList<>()).add(event.getVersion());
+            return succeed(accept(subscription, event));
+        };
+        runFor(Duration.ofSeconds(30));
+        assertThat(backlog(1).getWaiting()).isEqualTo(3 * QueueCursor.LOOK_AHEAD);
+
+        freed.add("box/blocked150");
+        runFor(Duration.ofSeconds(10));
+        assertThat(versions.get("box/blocked150")).hasSize(2);
+
+        IntStream.range(0, 200).forEach(key -> freed.add("box/blocked" + key));
+        runFor(Duration.ofSeconds(10));
+        assertThat(report().getBacklogsList()).isEmpty();
+        assertThat(versions.values()).allSatisfy(each -> assertThat(each).isSorted().doesNotHaveDuplicates());
+    }
+
+    @Test
+    void anEventFarBehindDeferredOnesIsTriedAgainAfterAPlatformFailure() {
+        IntStream.range(0, QueueCursor.LOOK_AHEAD).forEach(key -> write("box/blocked" + key, 1));
+        write("box/a", 1);
+        onSend = (subscription, event) ->
+                event.getObject().equals("box/a") ? giveUp(accept(subscription, event)) : Result.DEFERRED;
+        runFor(Duration.ofSeconds(10));
+        assertThat(sent).filteredOn("1:box/a"::equals).hasSizeBetween(2, 5);
+
+        runFor(Duration.ofMinutes(2));
+        assertThat(backlog(1).getFailed()).isOne();
+    }
+
+    @Test
+    void triggersThatAllWriteUnderOnePrefixSeeEachOthersWritesOnceAndDoNotMultiply() {
+        List<Long> all = LongStream.rangeClosed(1, 6).boxed().toList();
+        write("box/first", all, List.of());
+        onSend = (subscription, event) -> {
+            Entry entry = accept(subscription, event);
+            write("box/" + nonces, all, entry.getRequest().getOrigin().getCausesList());
+            return succeed(entry);
+        };
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(sent.size()).isEqualTo(6 + 6 * 5);
+        assertThat(report().getBacklogsList()).allMatch(left -> left.getWaiting() == 0 && left.getFailed() > 0);
+    }
+
+    @Test
+    void aChainOfEightTriggersRunsToItsEndThoughItsFirstFeedsItself() {
+        write("box/1", 1);
+        onSend = (subscription, event) -> {
+            Entry entry = accept(subscription, event);
+            List<Long> next = subscription == 1 ? List.of(1L, 2L) : List.of(subscription + 1);
+            write("box/" + (subscription + 1), next, entry.getRequest().getOrigin().getCausesList());
+            return succeed(entry);
+        };
+        runFor(Duration.ofSeconds(1));
+
+        assertThat(sent).hasSize(8);
+        assertThat(backlog(9).getFailed()).isOne();
+    }
+
+    @Test
+    void aFailureListsEveryWrite() {
+        List<String> keys = IntStream.range(0, 2000).mapToObj(n -> "out/" + n).toList();
+
+        DeliveryFailure failure = failureAfterWriting(keys);
+
+        assertThat(failure.getWritesList()).isEqualTo(keys);
+        assertThat(failure.getUnlistedWrites()).isZero();
+    }
+
+    @Test
+    void aFailureCountsTheWritesThatDoNotFitInAListing() {
+        DeliveryFailure failure = failureAfterWriting(Collections.nCopies(700, "out/" + "x".repeat(1000)));
+
+        assertThat(failure.getUnlistedWrites()).isPositive().isEqualTo(700 - failure.getWritesCount());
+    }
+
+    private DeliveryFailure failureAfterWriting(List<String> keys) {
+        write("box/a", 1);
+        onSend = (subscription, event) -> {
+            long sequence = accept(subscription, event).getSequence();
+            for (int step = 0; step < keys.size(); step++) {
+                var intent = Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
+                commit(Command.newBuilder()
+                        .setIntend(Command.Intend.newBuilder().setSequence(sequence).setStep(step).setIntent(intent)));
+            }
+            commit(Command.newBuilder()
+                    .setFinish(Command.Finish.newBuilder()
+                            .setSequence(sequence)
+                            .setStep(keys.size())
+                            .setPreviousWriteVersion(keys.size())
+                            .setEnding(Ending.newBuilder().setFault(Fault.newBuilder().setOfFunction(true)))));
+            return Result.TAKEN;
+        };
+        runFor(Duration.ofMillis(10));
+        return report().getFailures(0).getFailure();
+    }
+
+    @Test
     void aPlatformFailureIsTriedAgainEverMoreSlowlyAndThenListed() {
         write("box/a", 1);
         onSend = (subscription, event) -> giveUp(accept(subscription, event));
@@ -158,10 +275,14 @@ class TriggerDispatcherTest {
     }
 
     private void write(String object, long subscription, Long... causes) {
+        write(object, List.of(subscription), List.of(causes));
+    }
+
+    private void write(String object, List<Long> subscriptions, List<Long> causes) {
         var write = Commands.write(
-                new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, List.of(causes)), Instant.EPOCH);
+                new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, causes), Instant.EPOCH);
         write.getTicketBuilder().setNonce(++nonces);
-        write.getNotifyBuilder().addSubscriptions(subscription);
+        write.getNotifyBuilder().addAllSubscriptions(subscriptions);
         shard.apply(
                 OBJECTS,
                 dev.driftwood.store.wire.Command.newBuilder().setWrite(write).build(),
@@ -196,8 +317,13 @@ class TriggerDispatcherTest {
         return shard.apply(HOMES, command.build(), Verdict.parser()).getEntry();
     }
 
+    private OutboxReport report() {
+        var query = OutboxQuery.newBuilder().setSubscription(1).setFailures(1);
+        return shard.query(OUTBOX, query.build().toByteString(), OutboxReport.parser());
+    }
+
     private Backlog backlog(long subscription) {
-        return shard.query(OUTBOX, ByteString.EMPTY, OutboxReport.parser()).getBacklogsList().stream()
+        return report().getBacklogsList().stream()
                 .filter(backlog -> backlog.getSubscription() == subscription)
                 .findAny()
                 .orElseThrow();

@@ -69,15 +69,28 @@ public final class Outbox extends OutboxView {
         return new Outbox(table.of(OutboxMachine.ID));
     }
 
-    /** Queues a new version's event for each subscription. One that would close a loop goes straight to the failed ones. */
+    /**
+     * Queues a new version's event for each subscription. One that would close a loop goes straight to the failed ones.
+     *
+     * <p>The other subscriptions still get that write, since one of them may be there to see every write. But if all of them
+     * wrote under their common prefix, one version would be delivered to each of their orderings. So their events name the
+     * looping cause twice, and a write that descends from those and closes a loop again is delivered to nobody.
+     */
     public void publish(Event event, List<Long> subscriptions) {
+        List<Long> causes = event.getCausesList();
+        List<Long> looping = subscriptions.stream().filter(causes::contains).toList();
+        long depth = causes.stream().distinct().count();
         for (long subscription : subscriptions) {
-            if (subscription != UNMATCHED && event.getCausesList().contains(subscription)) {
+            if (looping.contains(subscription)) {
                 appendFailed(subscription, event, loop("this trigger's own invocation led to the write"));
-            } else if (subscription != UNMATCHED && event.getCausesCount() >= MAX_CAUSES) {
+            } else if (subscription != UNMATCHED && depth >= MAX_CAUSES) {
                 appendFailed(subscription, event, loop(MAX_CAUSES + " triggers in a row led to the write"));
-            } else {
+            } else if (looping.isEmpty()) {
                 append(subscription, Stage.WAITING, event.toBuilder());
+            } else if (depth < causes.size()) {
+                appendFailed(subscription, event, loop("the triggers that led to the write feed one another"));
+            } else {
+                append(subscription, Stage.WAITING, event.toBuilder().addCauses(looping.getFirst()));
             }
         }
     }
@@ -145,6 +158,7 @@ public final class Outbox extends OutboxView {
             List<Event> batch = events(purge.getSubscription(), stage, 0)
                     .takeWhile(event -> event.getSerial() <= purge.getThroughSerial())
                     .limit(MAX_EVENTS_AT_ONCE - purged)
+                    .map(Outbox::withoutFailure)
                     .toList();
             // Going backwards moves the head only once.
             batch.reversed().forEach(event -> remove(purge.getSubscription(), stage, event.getSerial()));
@@ -160,7 +174,7 @@ public final class Outbox extends OutboxView {
                 event -> append(
                         chosen.getSubscription(),
                         Stage.WAITING,
-                        event.toBuilder().clearFailure().clearRetries()));
+                        event.toBuilder().clearRetries()));
     }
 
     OutboxResult discard(OutboxCommand.Failures chosen, HashRange range) {
@@ -174,10 +188,16 @@ public final class Outbox extends OutboxView {
                         chosen.getObject().isEmpty() || chosen.getObject().equals(event.getObject()))
                 .filter(event -> range.contains(KeyHash.of(event.getObject())))
                 .limit(MAX_EVENTS_AT_ONCE)
+                .map(Outbox::withoutFailure)
                 .toList();
         batch.forEach(next);
         batch.reversed().forEach(event -> remove(chosen.getSubscription(), Stage.FAILED, event.getSerial()));
         return result(batch.size(), batch.size() == MAX_EVENTS_AT_ONCE);
+    }
+
+    /** A failure may list thousands of writes, so a batch does not keep them. */
+    private static Event withoutFailure(Event event) {
+        return event.toBuilder().clearFailure().build();
     }
 
     /** A backlog may be far too long to go through while the split holds up writes, so that is left to later commands. */
@@ -229,6 +249,10 @@ public final class Outbox extends OutboxView {
     private void append(long subscription, Stage stage, Event.Builder event) {
         long serial = lastSerial() + 1;
         table.put(STATE, state().toBuilder().setLastSerial(serial).build().toByteString());
+        if (stage == Stage.WAITING) {
+            event.setBehind(lastWaiting(subscription, event.getObject()));
+            table.put(lastWaitingKey(subscription, event.getObject()), number(serial));
+        }
         insert(subscription, stage, event.setSerial(serial).build());
     }
 
@@ -242,6 +266,12 @@ public final class Outbox extends OutboxView {
     }
 
     private void remove(long subscription, Stage stage, long serial) {
+        if (stage == Stage.WAITING) {
+            String object = event(subscription, stage, serial).orElseThrow().getObject();
+            if (lastWaiting(subscription, object) == serial) {
+                table.delete(lastWaitingKey(subscription, object));
+            }
+        }
         table.delete(eventKey(subscription, stage, serial));
         EventQueue.Builder queue = queue(subscription).toBuilder();
         EventQueue.Extent.Builder extent = queue.getStagesBuilder(stage.getNumber());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.wire.Backlog;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.EventQueue;
@@ -23,6 +24,7 @@ import java.util.stream.StreamSupport;
  *   's'                                          OutboxState
  *   'q' | subscription:8                         EventQueue
  *   'e' | subscription:8 | stage:1 | serial:8    Event
+ *   'l' | subscription:8 | key hash:8            serial:8, of the object's last waiting event
  * </pre>
  *
  * For a while after a split, it also shows the other half's events.
@@ -32,6 +34,8 @@ public class OutboxView {
     static final ByteString EVENTS = ByteString.copyFromUtf8("e");
     static final List<Stage> STAGES = List.of(Stage.WAITING, Stage.RUNNING, Stage.FAILED);
     private static final ByteString QUEUES = ByteString.copyFromUtf8("q");
+
+    private static final ByteString LAST_WAITING = ByteString.copyFromUtf8("l");
 
     private final TableView view;
 
@@ -67,6 +71,18 @@ public class OutboxView {
         return extent.getCount() == 0
                 ? Stream.empty()
                 : scan(subscription, stage, Math.max(after + 1, extent.getHead()));
+    }
+
+    /** Whether no earlier event of the same object is waiting. */
+    public boolean isFirstOfItsObject(long subscription, Event waiting) {
+        return waiting.getBehind() == 0
+                || event(subscription, Stage.WAITING, waiting.getBehind()).isEmpty();
+    }
+
+    final long lastWaiting(long subscription, String object) {
+        return view.get(lastWaitingKey(subscription, object))
+                .map(serial -> serial.asReadOnlyByteBuffer().getLong())
+                .orElse(0L);
     }
 
     private Backlog describe(EventQueue queue) {
@@ -109,8 +125,15 @@ public class OutboxView {
     }
 
     static ByteString queueKey(long subscription) {
-        return QUEUES.concat(
-                ByteString.copyFrom(ByteBuffer.allocate(8).putLong(subscription).flip()));
+        return QUEUES.concat(number(subscription));
+    }
+
+    static ByteString lastWaitingKey(long subscription, String object) {
+        return LAST_WAITING.concat(number(subscription)).concat(number(KeyHash.of(object).value()));
+    }
+
+    static ByteString number(long value) {
+        return ByteString.copyFrom(ByteBuffer.allocate(8).putLong(value).flip());
     }
 
     static ByteString eventKey(long subscription, Stage stage, long serial) {
