@@ -102,6 +102,11 @@ public final class Trials {
                 phase, closedLoop(traffic, saturatingClients(), plan.timing().measure()));
     }
 
+    /** The same for calls that may take as long as a run, most of which would end outside it. It counts until the last reply. */
+    public Run saturateWithSlowCalls(String phase, Traffic traffic) {
+        return check(phase, custom(traffic, it -> it.closedLoop(saturatingClients(), plan.timing().measure())));
+    }
+
     /** The run at the highest rate that held, if any did. See {@link RateSearch}. */
     public Optional<Run> goodput(String label, Traffic traffic, double saturated) {
         Plan.Timing timing = plan.timing();
