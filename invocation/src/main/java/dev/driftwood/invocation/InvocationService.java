@@ -143,7 +143,7 @@ public final class InvocationService implements AutoCloseable {
                 cluster.admission(),
                 new BacklogLimiter(cluster.admission()::schedulingDelay, slowStart::isCold, System::nanoTime),
                 workers::waitFor,
-                () -> lodgings.hasRoom() && store.hasRoomToWait(settings.cores()),
+                () -> lodgings.hasRoom() && workers.hasRoomToWait() && store.hasRoomToWait(settings.cores()),
                 new HotObjects(heat),
                 metrics);
         var endings = new Endings(transport, ended -> {

@@ -5,6 +5,7 @@ import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.Workers;
+import dev.driftwood.invocation.memory.Lodger;
 import dev.driftwood.invocation.memory.Stalls;
 import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Leg;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A forecast can be wrong, and long turns that all share the cores would all end too late. So once enough of a function's
  * short turns have overstayed to fill the cores, its other short turns are <em>held back</em> until one of those ends.
+ * Likewise, while several of a function's turns stall, its new runs are held back. They would only take a part of what they need.
  */
 public final class WorkerPool implements Workers, Stalls {
     private static final Duration SLICE = Duration.ofMillis(50);
@@ -62,6 +64,11 @@ public final class WorkerPool implements Workers, Stalls {
     /** Each keeps a thread. Any more keep their places too. */
     private static final int MOST_STALLED = 32;
 
+    private static final int MOST_STALLED_OF_A_FUNCTION = 2;
+
+    /** With more held back for memory, the last would not get theirs in time. */
+    private static final int MOST_UNBEGUN = 16;
+
     private static final Comparator<Turn> BY_DUE = (a, b) -> Long.signum(a.dueAt - b.dueAt);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<Turn> CURRENT = new ThreadLocal<>();
@@ -72,7 +79,8 @@ public final class WorkerPool implements Workers, Stalls {
     private final Executor threads = Executors.newCachedThreadPool(GuestThread.factory("guest"));
     private final CoreShare share = new CoreShare();
     private final Map<String, PriorityQueue<Turn>> heldBackByCode = new HashMap<>();
-    private int stalled;
+    private final Map<String, PriorityQueue<Turn>> unbegunByCode = new HashMap<>();
+    private final List<Turn> stalled = new ArrayList<>();
     private boolean isTimerSet;
 
     /** When a long turn could start, as things stood at the last change. Null if it could at once. */
@@ -87,6 +95,7 @@ public final class WorkerPool implements Workers, Stalls {
         final CompletableFuture<Step> next = new CompletableFuture<>();
         long queuedAt;
         boolean wasHeldBack;
+        boolean holdsNoMemory;
         long startedAt;
         volatile long cpuBefore;
         volatile @Nullable Thread thread;
@@ -127,6 +136,7 @@ public final class WorkerPool implements Workers, Stalls {
                 attempt.journey().isAwaited() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
         var turn = new Turn(lane, attempt.journey().code(), attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
+        turn.holdsNoMemory = attempt.lodger().map(Lodger::holdsNothing).orElse(false) && attempt.journey().cpuNanos() == 0;
         if (attempt.journey().leg().kind() != Leg.Kind.READ) {
             // Placement has spoken for a leg that reads, on the node that chose where it runs.
             attempt.journey().joinsQueue(waitFor(rest.isShort()));
@@ -145,17 +155,17 @@ public final class WorkerPool implements Workers, Stalls {
     @Override
     public synchronized Stall begin() {
         Turn turn = CURRENT.get();
-        if (turn == null || stalled == MOST_STALLED || !turn.lane.running.remove(turn)) {
+        if (turn == null || stalled.size() == MOST_STALLED || !turn.lane.running.remove(turn)) {
             return () -> {};
         }
-        stalled++;
+        stalled.add(turn);
         dispatch();
         long since = System.nanoTime();
         return () -> carryOn(turn, since);
     }
 
     private synchronized void carryOn(Turn turn, long stalledSince) {
-        stalled--;
+        stalled.remove(turn);
         turn.startedAt += System.nanoTime() - stalledSince;
         turn.lane.running.add(turn);
     }
@@ -218,6 +228,35 @@ public final class WorkerPool implements Workers, Stalls {
             }
         });
         heldBackByCode.values().removeIf(PriorityQueue::isEmpty);
+        unbegunByCode.forEach((code, held) -> {
+            if (!isShortOfMemory(code)) {
+                held.element().lane.add(held.remove());
+            }
+        });
+        unbegunByCode.values().removeIf(PriorityQueue::isEmpty);
+    }
+
+    /** Whether few enough runs are held back for memory that the node may take more. */
+    public synchronized boolean hasRoomToWait() {
+        return unbegunByCode.values().stream().mapToInt(PriorityQueue::size).sum() < MOST_UNBEGUN;
+    }
+
+    private boolean isShortOfMemory(String code) {
+        return stalled.size() >= MOST_STALLED_OF_A_FUNCTION
+                && stalled.stream().filter(turn -> turn.code.equals(code)).count() >= MOST_STALLED_OF_A_FUNCTION;
+    }
+
+    /** Returns whether it has to wait for others of its function, and if so keeps it until then. */
+    private boolean holdBack(Turn turn, long now) {
+        if (turn.holdsNoMemory && isShortOfMemory(turn.code)) {
+            unbegunByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            return true;
+        } else if (turn.lane == shortLane && roomToOverstay(turn.code, now) <= 0) {
+            turn.wasHeldBack = true;
+            heldBackByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            return true;
+        }
+        return false;
     }
 
     /** Like {@link #waitFor} a long turn, but takes no lock. Empty once the running turns have outlasted their forecast. */
@@ -248,7 +287,7 @@ public final class WorkerPool implements Workers, Stalls {
         longLane.startWhatFits(now);
         Duration backlog = waitFor(false);
         freeAt = backlog.isZero() ? null : Deadline.after(backlog);
-        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && heldBackByCode.isEmpty())) {
+        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && heldBackByCode.isEmpty() && unbegunByCode.isEmpty())) {
             isTimerSet = true;
             CompletableFuture.delayedExecutor(SLICE.toNanos() / 2, TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::onTimer);
@@ -288,10 +327,8 @@ public final class WorkerPool implements Workers, Stalls {
         }
 
         private @Nullable Turn startNext(long now) {
-            while (this == shortLane && !waiting.isEmpty() && roomToOverstay(waiting.element().code, now) <= 0) {
-                Turn turn = removeFirst();
-                turn.wasHeldBack = true;
-                heldBackByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            while (!waiting.isEmpty() && holdBack(waiting.element(), now)) {
+                var _ = removeFirst();
             }
             if (waiting.isEmpty() || running.size() >= maxRunning || inTheWayOf(waiting.element(), now) >= cores) {
                 return null;

@@ -143,6 +143,11 @@ public final class Lodger implements Supervisor, AutoCloseable {
         }
     }
 
+    /** Whether nobody can be waiting for memory that it has. */
+    public boolean holdsNothing() {
+        return tiedBytes() == 0;
+    }
+
     synchronized long bytes() {
         return drawnBytes;
     }

@@ -11,6 +11,13 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Request;
 import java.util.stream.IntStream;
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.SpillFolder;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,20 +68,26 @@ class WorkerPoolTest {
                     return end.join();
                 })))
                 .toList();
-        while (callers.stream().anyMatch(caller -> caller.getState() != Thread.State.WAITING)) {
-            Thread.onSpinWait();
-        }
+        awaitQueued(callers);
 
         // It is due after all of those, so it starts only once each has started or has been held back.
-        pool.run(Attempt.beginEarly(ofAnotherFunction(), new Journey.Stop("node", new Habits())), () -> Step.Abandoned.CANCELLED);
+        var _ = runAnotherFunction();
         assertThat(started.availablePermits()).isLessThan(15);
 
         end.complete(Step.Abandoned.CANCELLED);
         started.acquireUninterruptibly(callers.size());
     }
 
-    private static Request ofAnotherFunction() {
-        return Request.newBuilder().setCode(Code.newBuilder().setHash("another")).build();
+    private Step runAnotherFunction() {
+        var request = Request.newBuilder().setCode(Code.newBuilder().setHash("another"));
+        Attempt attempt = Attempt.beginEarly(request.build(), new Journey.Stop("node", new Habits()));
+        return pool.run(attempt, () -> Step.Abandoned.CANCELLED);
+    }
+
+    private static void awaitQueued(List<Thread> callers) {
+        while (callers.stream().anyMatch(caller -> caller.getState() != Thread.State.WAITING)) {
+            Thread.onSpinWait();
+        }
     }
 
     @Test
@@ -118,6 +131,33 @@ class WorkerPoolTest {
         assertThat(pool.waitFor(false)).isZero();
         assertThat(pool.run(attempt(Duration.ofSeconds(5)), () -> Step.Abandoned.CANCELLED))
                 .isNotNull();
+    }
+
+    @Test
+    void whileAFunctionsTurnsWaitForMemoryItsNewRunsDoNotBeginAndFillTheNode(@TempDir Path folder) throws Exception {
+        try (var lodgings = new Lodgings(new Budget("functions", 1 << 20), SPILL, pool)) {
+            Supplier<Thread> caller = () -> Thread.startVirtualThread(() -> {
+                Attempt attempt = attempt(Duration.ofSeconds(5));
+                attempt.lodgeWith(lodgings.newLodger(0, () -> 0));
+                pool.run(attempt, () -> {
+                    try (var _ = pool.begin()) {
+                        started.release();
+                        return end.join();
+                    }
+                });
+            });
+            Stream.generate(caller).limit(2).forEach(_ -> {});
+            started.acquire(2);
+            awaitQueued(Stream.generate(caller).limit(20).toList());
+
+            assertThat(pool.hasRoomToWait()).isFalse();
+            assertThat(started.availablePermits()).isZero();
+            assertThat(runAnotherFunction()).isNotNull();
+
+            end.complete(Step.Abandoned.CANCELLED);
+            started.acquire(20);
+            assertThat(pool.hasRoomToWait()).isTrue();
+        }
     }
 
     @Test
