@@ -9,6 +9,7 @@ import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FinalWrite;
+import dev.driftwood.invocation.wire.Inheritance;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.store.object.PreparedWrite;
 import dev.driftwood.store.object.WriteId;
@@ -49,7 +50,11 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
         }
         WriteId id = attempt.number().write(history.step());
         history.advance(intent);
-        return history.answer(() -> store.write(mutation, causesOf(attempt), id, history.mark()));
+        Inheritance inherited = attempt.request().getOrigin().getInheritance();
+        boolean isApplied = history.step() == inherited.getIntents() && inherited.getLastWriteVersion() != 0;
+        return history.answer(() -> isApplied
+                ? new Answer.Written(inherited.getLastWriteVersion(), inherited.getLastWriteSize())
+                : store.write(mutation, causesOf(attempt), id, history.mark()));
     }
 
     /** The function did not end after its blind write, or home could not apply that, so it takes the ordinary way. */

@@ -31,14 +31,14 @@ public final class Closing {
         Verdict closed = homes.close(number, fault);
         Entry entry = closed.getEntry();
         while (entry.hasClosing()) {
-            long version = entry.getIntents() == 0 ? 0 : settleLastWrite(entry, closed.getMark());
-            entry = homes.fail(entry, version).orElseGet(Entry::getDefaultInstance);
+            Optional<WriteResult.Written> last = entry.getIntents() == 0 ? Optional.empty() : settleLastWrite(entry, closed.getMark());
+            entry = homes.fail(entry, last).orElseGet(Entry::getDefaultInstance);
         }
         return Optional.of(entry).filter(Entry::hasEnding);
     }
 
-    /** Returns the version that it made, or 0. A write of the function's is confirmed or barred, and home's own is sent. */
-    private long settleLastWrite(Entry closing, long mark) {
+    /** Returns nothing if it was not applied. A write of the function's is confirmed or barred, and home's own is sent. */
+    private Optional<WriteResult.Written> settleLastWrite(Entry closing, long mark) {
         var name = ObjectName.parse(closing.getOpenKey());
         WriteId id = InvocationNumber.of(closing).write(closing.getIntents() - 1);
         Deadline deadline = Deadline.after(SETTLE_PATIENCE);
@@ -46,10 +46,10 @@ public final class Closing {
                 ? store.settle(name, id, mark, deadline)
                 : store.write(deletionOf(closing.getReleasesList().getLast()), id, mark, deadline);
         return switch (result) {
-            case WriteResult.Written written -> written.version();
-            case WriteResult.ConditionFailed _, WriteResult.Rejected _, WriteResult.Barred _ -> 0;
+            case WriteResult.Written written -> Optional.of(written);
+            case WriteResult.ConditionFailed _, WriteResult.Rejected _, WriteResult.Barred _ -> Optional.empty();
             // The mark has passed it, so it has ended and this changes nothing, unless a revived home has lost its end.
-            case WriteResult.Forgotten _ -> 0;
+            case WriteResult.Forgotten _ -> Optional.empty();
         };
     }
 

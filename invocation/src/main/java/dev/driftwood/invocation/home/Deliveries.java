@@ -4,6 +4,9 @@ import com.google.protobuf.CodedOutputStream;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Inheritance;
+import java.util.Optional;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.EntryOrBuilder;
 import dev.driftwood.invocation.wire.Fault;
@@ -28,8 +31,9 @@ import dev.driftwood.store.wire.Stage;
  *       invocation's record has expired. So nothing depends on how long records are kept.
  *   <li><b>The ending settles the event,</b> in the same command. It waits again only if the platform failed the invocation
  *       and the failure lists no write. The ledger makes sure that none can follow, so the next invocation repeats nothing.
- *   <li><b>An invocation that has written is not started afresh.</b> Where another would time out, it gets more time, and its
- *       attempts go on replaying its history. If it fails even so, or by its function's fault, only a person sends it again.
+ *   <li><b>An invocation that has written is not started afresh.</b> It fails in time like any other, with its last write
+ *       settled. If the platform held it up, the same command hands its event and its history to a <em>successor</em>. That
+ *       replays the history, and sends none of the writes that were applied. Otherwise only a person sends the event again.
  * </ol>
  *
  * The dispatcher only proposes acceptances, so it may crash, lag or have a rival.
@@ -38,8 +42,11 @@ final class Deliveries {
     /** A function that kills its nodes looks like a failure of the platform, and must not do so for ever. */
     static final int MAX_RETRIES = 6;
 
-    /** The invocation holds back its home's mark meanwhile, and the versions that it has read are kept only for minutes. */
-    static final int MAX_EXTENSIONS = 12;
+    /** A successor holds back its home's mark, and the versions that its history has read are kept only for minutes. */
+    static final int MAX_SUCCESSORS = 12;
+
+    /** An invocation that has made this many writes was not held up. Its function needs more time than an invocation has. */
+    static final int WRITES_OF_A_FULL_RUN = 256;
 
     private static final int MAX_MESSAGE_CHARACTERS = 512;
 
@@ -65,25 +72,54 @@ final class Deliveries {
                                         origin.getVersion()));
     }
 
-    /** Whether home should let the invocation carry on, and not give up on it for this reason. */
-    static boolean deservesExtension(Entry entry, Fault fault) {
-        return entry.getRequest().hasOrigin()
-                && entry.getIntents() > 0
-                && !fault.getOfFunction()
-                && entry.getExtensions() < MAX_EXTENSIONS;
+    /** The request that is to carry on from this closing invocation, whose last write is settled, if any is. */
+    static Optional<Request> successorOf(Entry closing, Command.Fail settled) {
+        Request request = closing.getRequest();
+        Inheritance before = request.getOrigin().getInheritance();
+        boolean wasHeldUp = !closing.getClosing().getOfFunction()
+                && (closing.hasBlocked() || closing.getIntents() - before.getIntents() < WRITES_OF_A_FULL_RUN);
+        if (!request.hasOrigin()
+                || closing.getIntents() == 0
+                || closing.getReleasesCount() > 0
+                || !wasHeldUp
+                || before.getPredecessors() >= MAX_SUCCESSORS) {
+            return Optional.empty();
+        }
+        int number = before.getPredecessors() + 1;
+        Request.Builder successor = request.toBuilder().setId(InvocationIds.successorOf(request.getId(), number));
+        successor
+                .getOriginBuilder()
+                .getInheritanceBuilder()
+                .setPredecessors(number)
+                .setIntents(closing.getIntents())
+                .setLastWriteVersion(settled.getPreviousWriteVersion())
+                .setLastWriteSize(settled.getPreviousWriteSize());
+        return Optional.of(successor.build());
+    }
+
+    /** A successor that made no intent of its own has not sent its last write, if a predecessor applied that. */
+    static Command.Fail withInheritedWrite(Entry closing, Command.Fail fail) {
+        Inheritance inherited = closing.getRequest().getOrigin().getInheritance();
+        return inherited.getIntents() == closing.getIntents() && inherited.getLastWriteVersion() != 0
+                ? fail.toBuilder()
+                        .setPreviousWriteVersion(inherited.getLastWriteVersion())
+                        .setPreviousWriteSize(inherited.getLastWriteSize())
+                        .build()
+                : fail;
     }
 
     /**
-     * Resuming gives an invocation its time and its attempts back, so an extension is a suspension. It lasts until the shard
-     * that stopped the last attempt answers, if one did. It takes next to nothing from what other invocations may suspend.
+     * A successor starts, and its time with it, once the shard that stopped its predecessor answers, if one did. It takes next
+     * to nothing from what other invocations may suspend.
      */
-    static Suspension extensionOf(Entry entry) {
-        KeyHash awaited = entry.hasBlocked()
-                ? new KeyHash(entry.getBlocked().getKeyHash())
-                : InvocationIds.homeOf(entry.getRequest().getId());
+    static Suspension waitAfter(Entry predecessor) {
+        KeyHash awaited = predecessor.hasBlocked()
+                ? new KeyHash(predecessor.getBlocked().getKeyHash())
+                : InvocationIds.homeOf(predecessor.getRequest().getId());
         return Suspension.newBuilder()
                 .setKeyHash(awaited.value())
                 .setCostMicros(1)
+                .setPrecedesStart(true)
                 .build();
     }
 

@@ -20,6 +20,7 @@ import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -148,11 +149,11 @@ public final class Homes {
     }
 
     /** Returns the entry. It is still closing if it has a lock to release first. */
-    Optional<Entry> fail(Entry closing, long previousWriteVersion) throws HomeUnreachable {
+    Optional<Entry> fail(Entry closing, Optional<WriteResult.Written> lastWrite) throws HomeUnreachable {
         var fail = Command.Fail.newBuilder()
                 .setSequence(closing.getSequence())
-                .setPreviousWriteVersion(previousWriteVersion)
                 .setReleases(closing.getReleasesCount());
+        lastWrite.ifPresent(written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
         return entryOf(commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail)));
     }
 

@@ -210,34 +210,43 @@ final class Ledger {
     }
 
     private Verdict close(Command.Close close) {
-        running(close.getSequence()).ifPresent(entry -> {
-            if (!Deliveries.deservesExtension(entry, close.getFault())) {
-                entries.update(entry.toBuilder().setClosing(close.getFault()));
-            } else if (!entry.hasSuspension()) {
-                entries.suspend(
-                        entry.toBuilder()
-                                .setExtensions(entry.getExtensions() + 1)
-                                .setAgeMillis(Watch.AGE_AFTER_SILENCE.toMillis())
-                                .build(),
-                        Deliveries.extensionOf(entry));
-            }
-        });
+        running(close.getSequence()).ifPresent(entry -> entries.update(entry.toBuilder().setClosing(close.getFault())));
         return show(close.getSequence());
     }
 
     private Verdict fail(Command.Fail fail) {
         return entries.unfinished(fail.getSequence())
                 .filter(entry -> entry.hasClosing() && entry.getReleasesCount() == fail.getReleases())
-                .map(entry -> end(
-                        entry,
-                        fail.getPreviousWriteVersion(),
-                        List.of(),
-                        entry.hasEndingAfterReleases()
-                                ? entry.getEndingAfterReleases()
-                                : Ending.newBuilder()
-                                        .setFault(entry.getClosing())
-                                        .build()))
+                .map(entry -> fail(entry, Deliveries.withInheritedWrite(entry, fail)))
                 .orElseGet(() -> show(fail.getSequence()));
+    }
+
+    private Verdict fail(Entry closing, Command.Fail settled) {
+        Ending ending = closing.hasEndingAfterReleases()
+                ? closing.getEndingAfterReleases()
+                : Ending.newBuilder().setFault(closing.getClosing()).build();
+        long version = settled.getPreviousWriteVersion();
+        return Deliveries.successorOf(closing, settled)
+                .filter(successor -> entries.named(successor.getId()).isEmpty())
+                .map(successor -> handOver(closing, version, ending, successor))
+                .orElseGet(() -> end(closing, version, List.of(), ending));
+    }
+
+    /** The successor takes over the event and the locks with the history, so neither is let go. */
+    private Verdict handOver(Entry closing, long lastWriteVersion, Ending ending, Request request) {
+        Entry successor = entries.add(Entry.newBuilder()
+                .setSeries(seriesOf(entries.counters()))
+                .setRequest(request)
+                .setRequestDigest(closing.getRequestDigest())
+                .setAttempts(1)
+                .setIntents(closing.getIntents())
+                .setOpenKey(closing.getOpenKey()));
+        List<Intent> intents = entries.intents(closing);
+        for (int step = 0; step < intents.size(); step++) {
+            entries.putIntent(successor.getSequence(), step, intents.get(step));
+        }
+        entries.suspend(successor, Deliveries.waitAfter(closing));
+        return verdict(true, entries.end(closing, ended(closing, lastWriteVersion, ending, new AbandonedLocks()).build()));
     }
 
     /** Counts an attempt before it starts, so that a function that kills its node cannot do so for ever. */
@@ -318,6 +327,19 @@ final class Ledger {
 
     /** A failure that would leave a lock behind does not end yet. Deleting the lock becomes its next intent. */
     private Verdict end(Entry entry, long lastWriteVersion, List<AppliedWrite> finalWrites, Ending ending) {
+        var locks = new AbandonedLocks();
+        Entry.Builder ended = ended(entry, lastWriteVersion, ending, locks);
+        Optional<AppliedWrite> lock =
+                ending.hasFault() && finalWrites.isEmpty() ? locks.next(entry.getReleasesList()) : Optional.empty();
+        if (lock.isPresent()) {
+            return verdict(false, intendRelease(entry, lastWriteVersion, lock.get(), ending));
+        }
+        deliveries.end(entry, ended.addAllWrites(finalWrites));
+        return verdict(true, entries.end(entry, ended.build()));
+    }
+
+    /** Its ended form. Each write that this lists is also noted in {@code locks}. */
+    private Entry.Builder ended(Entry entry, long lastWriteVersion, Ending ending, AbandonedLocks locks) {
         Entry.Builder ended = Entry.newBuilder()
                 .setSeries(entry.getSeries())
                 .setSequence(entry.getSequence())
@@ -327,7 +349,6 @@ final class Ledger {
                 .setEnding(ending)
                 .setEndedInPeriod(entries.counters().getPeriod());
         List<Intent> intents = entries.intents(entry);
-        var locks = new AbandonedLocks();
         for (int step = 0; step < intents.size(); step++) {
             long version =
                     step + 1 < intents.size() ? intents.get(step + 1).getPreviousWriteVersion() : lastWriteVersion;
@@ -340,13 +361,7 @@ final class Ledger {
                 locks.note(write, intents.get(step).getTakesLock());
             }
         }
-        Optional<AppliedWrite> lock =
-                ending.hasFault() && finalWrites.isEmpty() ? locks.next(entry.getReleasesList()) : Optional.empty();
-        if (lock.isPresent()) {
-            return verdict(false, intendRelease(entry, lastWriteVersion, lock.get(), ending));
-        }
-        deliveries.end(entry, ended.addAllWrites(finalWrites));
-        return verdict(true, entries.end(entry, ended.build()));
+        return ended;
     }
 
     private Entry intendRelease(Entry entry, long lastWriteVersion, AppliedWrite lock, Ending ending) {

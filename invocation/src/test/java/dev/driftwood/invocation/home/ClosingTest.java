@@ -155,8 +155,8 @@ class ClosingTest {
         var locked = new Locked("box/db.lock/");
         Entry closing = locked.homes.close(locked.number, FAILURE.getFault()).getEntry();
 
-        var _ = locked.homes.fail(closing, 1);
-        var _ = locked.homes.fail(closing, 1);
+        var _ = locked.homes.fail(closing, Optional.of(new WriteResult.Written(1, 0, "")));
+        var _ = locked.homes.fail(closing, Optional.of(new WriteResult.Written(1, 0, "")));
 
         assertThat(locked.entry().hasEnding()).isFalse();
         locked.giveUp();

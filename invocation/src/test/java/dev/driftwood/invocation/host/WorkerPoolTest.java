@@ -72,7 +72,7 @@ class WorkerPoolTest {
 
         // It is due after all of those, so it starts only once each has started or has been held back.
         var _ = runAnotherFunction();
-        assertThat(started.availablePermits()).isLessThan(15);
+        assertThat(started.availablePermits()).isLessThan(callers.size());
 
         end.complete(Step.Abandoned.CANCELLED);
         started.acquireUninterruptibly(callers.size());
@@ -135,7 +135,7 @@ class WorkerPoolTest {
 
     @Test
     void whileAFunctionsTurnsWaitForMemoryItsNewRunsDoNotBeginAndFillTheNode(@TempDir Path folder) throws Exception {
-        try (var lodgings = new Lodgings(new Budget("functions", 1 << 20), SPILL, pool)) {
+        try (var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
             Supplier<Thread> caller = () -> Thread.startVirtualThread(() -> {
                 Attempt attempt = attempt(Duration.ofSeconds(5));
                 attempt.lodgeWith(lodgings.newLodger(0, () -> 0));

@@ -16,6 +16,11 @@ import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.wire.Applied;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.wire.Inheritance;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +45,8 @@ final class SimulatedInvocations {
     private final Scheduler scheduler;
     private final RandomGenerator random;
     private final Map<InvocationNumber, Entry> unfinished = new LinkedHashMap<>();
+    private final Set<String> successors = new LinkedHashSet<>();
+    private long entriesMade;
     private double lossRate;
 
     SimulatedInvocations(SimulatedShards shards, Scheduler scheduler, RandomGenerator random) {
@@ -56,6 +63,7 @@ final class SimulatedInvocations {
     Verdict accept(Request request, KeyHash home) {
         Verdict verdict = commit(
                 home, Command.newBuilder().setAccept(Command.Accept.newBuilder().setRequest(request)));
+        entriesMade += verdict.getGranted() ? 1 : 0;
         if (verdict.getGranted() && !verdict.getEntry().hasEnding()) {
             unfinished.put(InvocationNumber.of(verdict.getEntry()), verdict.getEntry());
             attempt(verdict.getEntry(), 0, 0);
@@ -65,6 +73,7 @@ final class SimulatedInvocations {
 
     /** What home's leader does for each unfinished invocation, whether or not its attempt is still alive. */
     void recover() {
+        startSuccessors();
         for (Entry entry : List.copyOf(unfinished.values())) {
             InvocationNumber number = InvocationNumber.of(entry);
             var resume = Command.Resume.newBuilder().addSequences(number.sequence());
@@ -77,8 +86,32 @@ final class SimulatedInvocations {
             } else if (now.hasClosing() || random.nextDouble() < 2 * lossRate) {
                 giveUp(number);
             } else {
-                attempt(entry, 0, 0);
+                replay(entry);
             }
+        }
+    }
+
+    private void startSuccessors() {
+        for (String id : List.copyOf(successors)) {
+            KeyHash home = InvocationIds.homeOf(id);
+            var resume = Command.Resume.newBuilder()
+                    .addAllSequences(LongStream.range(0, entriesMade).boxed().toList());
+            commit(home, Command.newBuilder().setResume(resume));
+            Verdict found = shards.of(home).query(HOMES, ByteString.copyFromUtf8(id), Verdict.parser());
+            if (found.hasEntry()) {
+                unfinished.put(InvocationNumber.of(found.getEntry()), found.getEntry());
+            }
+        }
+        successors.clear();
+    }
+
+    private void replay(Entry entry) {
+        Inheritance inherited = entry.getRequest().getOrigin().getInheritance();
+        int step = inherited.getIntents();
+        if (step == 0 || inherited.getLastWriteVersion() != 0) {
+            attempt(entry, step, inherited.getLastWriteVersion());
+        } else {
+            unlessLost(() -> write(entry, entry.getRequest().getArguments() + "/" + (step - 1), step - 1, 0));
         }
     }
 
@@ -131,7 +164,12 @@ final class SimulatedInvocations {
                                 Commands.settle(number.write(entry.getIntents() - 1), closed.getMark()));
                 var fail =
                         Command.Fail.newBuilder().setSequence(number.sequence()).setPreviousWriteVersion(version);
-                commit(number.home(), Command.newBuilder().setFail(fail));
+                if (commit(number.home(), Command.newBuilder().setFail(fail)).getGranted()) {
+                    Request failed = entry.getRequest();
+                    entriesMade++;
+                    successors.add(InvocationIds.successorOf(
+                            failed.getId(), failed.getOrigin().getInheritance().getPredecessors() + 1));
+                }
             });
         }
     }

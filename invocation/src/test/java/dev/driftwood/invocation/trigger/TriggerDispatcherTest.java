@@ -33,6 +33,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -193,11 +195,7 @@ class TriggerDispatcherTest {
         write("box/a", 1);
         onSend = (subscription, event) -> {
             long sequence = accept(subscription, event).getSequence();
-            for (int step = 0; step < keys.size(); step++) {
-                var intent = Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
-                commit(Command.newBuilder()
-                        .setIntend(Command.Intend.newBuilder().setSequence(sequence).setStep(step).setIntent(intent)));
-            }
+            intend(sequence, keys);
             commit(Command.newBuilder()
                     .setFinish(Command.Finish.newBuilder()
                             .setSequence(sequence)
@@ -223,19 +221,61 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    void anInvocationThatHasWrittenGetsMoreTimeButNotForEver() {
+    void anInvocationThatHasWrittenFailsInTimeAndIsCarriedOnButNotForEver() {
+        Entry entry = acceptAndWrite(1);
+        assertThat(close(entry).hasClosing()).as("it is given no more time").isTrue();
+
+        int successors = 0;
+        for (long settled = 7; successors < 100 && backlog(1).getRunning() == 1; settled = 0) {
+            close(entry);
+            Entry failed = fail(entry, settled);
+            assertThat(failed.getEnding().getFault()).isEqualTo(TIMED_OUT);
+            assertThat(failed.getWritesList()).extracting(AppliedWrite::getVersion).containsExactly(7L);
+
+            String next = InvocationIds.successorOf(entry.getRequest().getId(), successors + 1);
+            assertThat(find(next).hasEntry()).as("a successor that has not started").isFalse();
+            commit(Command.newBuilder().setResume(Command.Resume.newBuilder().addSequences(entry.getSequence() + 1)));
+            entry = find(next).getEntry();
+            successors += entry.hasRequest() ? 1 : 0;
+        }
+        assertThat(successors).isEqualTo(12);
+        assertThat(report().getFailures(0).getFailure().getWritesList()).containsExactly("out/log");
+    }
+
+    @Test
+    void anInvocationThatSpentItsTimeOnWritesIsListedLikeAnyFailure() {
+        Entry entry = acceptAndWrite(300);
+        close(entry);
+        fail(entry, 300);
+
+        assertThat(backlog(1).getRunning()).isZero();
+        assertThat(report().getFailures(0).getFailure().getWritesCount()).isEqualTo(300);
+    }
+
+    private Entry acceptAndWrite(int writes) {
         write("box/a", 1);
         Entry entry = accept(
                 1,
                 Event.newBuilder().setSerial(1).setObject("box/a").setVersion(1).build());
-        commit(Command.newBuilder().setIntend(Command.Intend.newBuilder().setSequence(entry.getSequence())));
+        intend(entry.getSequence(), Collections.nCopies(writes, "out/log"));
+        return entry;
+    }
 
-        int extensions = 0;
-        while (extensions < 100 && !close(entry).hasClosing()) {
-            extensions++;
-            commit(Command.newBuilder().setResume(Command.Resume.newBuilder().addSequences(entry.getSequence())));
+    private void intend(long sequence, List<String> keys) {
+        for (int step = 0; step < keys.size(); step++) {
+            var intent = Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
+            commit(Command.newBuilder()
+                    .setIntend(Command.Intend.newBuilder().setSequence(sequence).setStep(step).setIntent(intent)));
         }
-        assertThat(extensions).isEqualTo(12);
+    }
+
+    private Entry fail(Entry closing, long lastWriteVersion) {
+        return commit(Command.newBuilder()
+                .setFail(Command.Fail.newBuilder().setSequence(closing.getSequence()).setPreviousWriteVersion(lastWriteVersion)));
+    }
+
+    private Verdict find(String id) {
+        return shard.query(HOMES, ByteString.copyFromUtf8(id), Verdict.parser());
     }
 
     @Test
