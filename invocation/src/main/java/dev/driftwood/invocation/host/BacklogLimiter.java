@@ -21,6 +21,9 @@ import java.util.function.Supplier;
  * <p>Invocations also pile up at a dead shard or a stalled disk, where they harm nobody. So the bound is lifted steeply as
  * the wait for a thread falls. Nor does it apply to a burst, which drains by itself: it applies on a node that has just
  * started, and to a flow that has an overdue invocation, and then for as long as it keeps refusing.
+ *
+ * <p>A function that writes many times is bounded always. Its invocations all advance together, one write at a time, so none
+ * of too large a burst would end, and the first sign of that would come after all had been accepted.
  */
 public final class BacklogLimiter {
     /** A flow may have as much unfinished as it gets through in this time, plus twice its usual CPU time. */
@@ -28,6 +31,11 @@ public final class BacklogLimiter {
 
     /** A flow that has finished nothing lately may have this many unfinished. */
     private static final int LEAST_BACKLOG = 4;
+
+    private static final int MANY_WRITES = 16;
+
+    /** A flow of such a function may have this many writes to make, or more if it has lately been getting through them. */
+    private static final int LEAST_BACKLOG_OF_WRITES = 1500;
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
@@ -75,6 +83,15 @@ public final class BacklogLimiter {
         this.nanoTime = nanoTime;
         meanLagNanos = new DecayingMean(LAG_HALF_LIFE, 1, nanoTime.getAsLong());
         sampledAt = nanoTime.getAsLong() - LAG_HALF_LIFE.toNanos();
+    }
+
+    /** Whether the flow already has as many writes to make as can be expected to end in time. */
+    synchronized boolean isFullOfWrites(Flow flow, double usualWrites) {
+        if (usualWrites < MANY_WRITES) {
+            return false;
+        }
+        Backlog backlog = backlogOf(flow, nanoTime.getAsLong());
+        return backlog.admittedAt.size() >= Math.max(LEAST_BACKLOG_OF_WRITES / usualWrites, 2 * backlog.recentEndings);
     }
 
     /** If this returns true, the send is counted until {@link #remove}. */

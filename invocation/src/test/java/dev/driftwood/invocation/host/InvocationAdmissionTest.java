@@ -11,6 +11,7 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.heat.ObjectHeat;
+import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
@@ -45,6 +46,32 @@ class InvocationAdmissionTest {
         assertThat(admits("photos/any")).isFalse();
         schedulingDelay = Duration.ofMillis(5);
         assertThat(admits("photos/any")).isTrue();
+    }
+
+    @Test
+    void aBurstOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows() {
+        learn(100);
+
+        assertThat(admittedOfABurst()).isBetween(10L, 20L);
+    }
+
+    /** Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. */
+    @Test
+    @ExpectedToFail(issue = "A burst of calls that cost far more than expected is accepted", with = "calls admitted")
+    void noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap() {
+        learn(0);
+
+        assertThat(admittedOfABurst()).as("calls admitted").isLessThanOrEqualTo(14);
+    }
+
+    private long admittedOfABurst() {
+        return IntStream.range(0, 100)
+                .filter(seed -> {
+                    now += Duration.ofMillis(2).toNanos();
+                    Request send = request("photos/any").toBuilder().setSeed(seed).build();
+                    return admission.admit(send, false).getNow(Optional.empty()).isPresent();
+                })
+                .count();
     }
 
     @Test
@@ -120,7 +147,7 @@ class InvocationAdmissionTest {
     private void learn(int writes) {
         admission.learnFrom(Entry.newBuilder()
                 .setRequest(request("photos/any"))
-                .setEnding(Ending.newBuilder().setCpuMicros(writes > 1 ? 0 : CPU.toNanos() / 1000))
+                .setEnding(Ending.newBuilder().setCpuMicros(writes != 1 ? 0 : CPU.toNanos() / 1000))
                 .addAllWrites(Collections.nCopies(writes, AppliedWrite.getDefaultInstance()))
                 .build());
     }
