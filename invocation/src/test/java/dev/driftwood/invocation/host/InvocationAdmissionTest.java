@@ -49,10 +49,10 @@ class InvocationAdmissionTest {
     }
 
     @Test
-    void aBurstOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows() {
+    void aFloodOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows() {
         learn(100);
 
-        assertThat(admittedOfABurst()).isBetween(10L, 20L);
+        assertThat(admittedOfAHundred(Duration.ofMillis(80))).isBetween(10L, 20L);
     }
 
     /** Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. */
@@ -61,13 +61,13 @@ class InvocationAdmissionTest {
     void noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap() {
         learn(0);
 
-        assertThat(admittedOfABurst()).as("calls admitted").isLessThanOrEqualTo(14);
+        assertThat(admittedOfAHundred(Duration.ofMillis(2))).as("calls admitted").isLessThanOrEqualTo(14);
     }
 
-    private long admittedOfABurst() {
+    private long admittedOfAHundred(Duration apart) {
         return IntStream.range(0, 100)
                 .filter(seed -> {
-                    now += Duration.ofMillis(2).toNanos();
+                    now += apart.toNanos();
                     Request send = request("photos/any").toBuilder().setSeed(seed).build();
                     return admission.admit(send, false).getNow(Optional.empty()).isPresent();
                 })

@@ -1,0 +1,25 @@
+# 334. A burst of long calls of a cheap function all timed out
+
+## How it showed
+
+Of 120 calls of 3 s to a function that is usually cheap, about 100 were accepted and none succeeded.
+
+## Cause
+
+They were expected to be short, so up to 64 started on each node, and shared the cores evenly until all were given up.
+
+## Fix
+
+Once as many of a function's short turns have overstayed as there are cores, or twice what they are seen to get, `WorkerPool` holds its other short turns back, and starts
+them oldest first. Other functions pass them.
+
+**Still open:** the excess is accepted, and fails. Its cost is not known when it is accepted, 375 ms after it began. Pausing guests would need a change to both engines, and was not tried.
+
+## Test
+
+`WorkerPoolTest.turnsThatComputeFarLongerThanExpectedDoNotAllShareTheCoreAndHoldUpNoOtherFunction` fails without the fix. The first reproduction, on a very busy machine, gave 12 successes, 72 that
+timed out and 36 refusals. `InvocationAdmissionTest.noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap` is expected to fail.
+
+## Cost
+
+While a function's overlong turns fill a node's cores, its cheap calls wait there too.

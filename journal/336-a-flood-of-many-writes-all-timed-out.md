@@ -1,0 +1,22 @@
+# 336. A flood of a function with many writes all timed out
+
+## How it showed
+
+600 clients called a function with 100 appends for 12 s, on three nodes of a very busy machine, where one call alone took 5 s. All 350 that were accepted timed out.
+
+## Cause
+
+The backlog was bounded only while messages waited for threads. Otherwise calls were let in at a rate that assumes fast commits, and all advanced together, so none ended.
+
+## Fix
+
+A function that usually writes 16 times or more always has a bounded backlog at each gateway: 1,500 writes, or twice the invocations that have lately ended. A gateway that has seen none of its
+calls end does not know that it writes often, which is the known issue of [journal 334](334-a-burst-of-long-calls-all-timed-out.md).
+
+## Test
+
+`InvocationAdmissionTest.aFloodOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows`. @FLOOD
+
+## Cost
+
+A burst of such a function is refused beyond 15 calls of 100 writes for each gateway, even on a cluster that could have finished more, until endings raise the bound.
