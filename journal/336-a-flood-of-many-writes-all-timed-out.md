@@ -10,7 +10,7 @@ The backlog was bounded only while messages waited for threads. Otherwise calls 
 
 ## Fix
 
-A function that usually writes 16 times or more always has a bounded backlog at each gateway: 1,500 writes, or twice the invocations that have lately ended. A gateway that has seen none of its
+A function that usually writes 16 times or more always has a bounded backlog at each gateway: 1,000 writes, or twice the invocations that have lately ended. A gateway that has seen none of its
 calls end does not know that it writes often, which is the known issue of [journal 334](334-a-burst-of-long-calls-all-timed-out.md).
 
 ## Test
@@ -19,4 +19,4 @@ calls end does not know that it writes often, which is the known issue of [journ
 
 ## Cost
 
-A burst of such a function is refused beyond 15 calls of 100 writes for each gateway, even on a cluster that could have finished more, until endings raise the bound.
+A burst of such a function is refused beyond 10 calls of 100 writes for each gateway, even on a cluster that could have finished more, until endings raise the bound.

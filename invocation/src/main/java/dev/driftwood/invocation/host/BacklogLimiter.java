@@ -35,7 +35,7 @@ public final class BacklogLimiter {
     private static final int MANY_WRITES = 16;
 
     /** A flow of such a function may have this many writes to make, or more if it has lately been getting through them. */
-    private static final int LEAST_BACKLOG_OF_WRITES = 1500;
+    private static final int LEAST_BACKLOG_OF_WRITES = 1000;
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
