@@ -142,7 +142,8 @@ public final class TriggerCommand {
                         failure.path("object").asText(),
                         failure.path("version"),
                         failure.path("written").asText(),
-                        failure.path("writes").size() + failure.path("unlisted_writes").asInt(),
+                        failure.path("writes").size()
+                                + failure.path("unlisted_writes").asInt(),
                         failure.path("error").path("code").asText(),
                         failure.path("error").path("message").asText());
             }

@@ -66,7 +66,7 @@ final class TriggerBodies {
             Json.Problem error,
             @Nullable String invocation,
             List<String> writes,
- int unlistedWrites) {
+            int unlistedWrites) {
         static Failure of(Event event, String callersPrefix) {
             DeliveryFailure failure = event.getFailure();
             String id = failure.getDelivery();
@@ -77,7 +77,7 @@ final class TriggerBodies {
                     new Json.Problem(failure.getCode(), failure.getMessage()),
                     !id.isEmpty() && id.startsWith(callersPrefix) ? id.substring(callersPrefix.length()) : null,
                     failure.getWritesList(),
- failure.getUnlistedWrites());
+                    failure.getUnlistedWrites());
         }
     }
 

@@ -31,7 +31,8 @@ public final class Closing {
         Verdict closed = homes.close(number, fault);
         Entry entry = closed.getEntry();
         while (entry.hasClosing()) {
-            Optional<WriteResult.Written> last = entry.getIntents() == 0 ? Optional.empty() : settleLastWrite(entry, closed.getMark());
+            Optional<WriteResult.Written> last =
+                    entry.getIntents() == 0 ? Optional.empty() : settleLastWrite(entry, closed.getMark());
             entry = homes.fail(entry, last).orElseGet(Entry::getDefaultInstance);
         }
         return Optional.of(entry).filter(Entry::hasEnding);

@@ -5,11 +5,10 @@ import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.Inheritance;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.EntryOrBuilder;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Inheritance;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Suspension;
@@ -17,6 +16,7 @@ import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Stage;
+import java.util.Optional;
 
 /**
  * Ties a triggered invocation to the event that it delivers, within the {@link Ledger}'s commands.

@@ -72,7 +72,10 @@ public final class HomeMachine implements Machine {
                     .toByteString();
         }
         Verdict.Builder verdict = Verdict.newBuilder();
-        new Entries(state).named(id.toStringUtf8()).filter(entry -> !entry.getSuspension().getPrecedesStart()).ifPresent(verdict::setEntry);
+        new Entries(state)
+                .named(id.toStringUtf8())
+                .filter(entry -> !entry.getSuspension().getPrecedesStart())
+                .ifPresent(verdict::setEntry);
         return verdict.build().toByteString();
     }
 

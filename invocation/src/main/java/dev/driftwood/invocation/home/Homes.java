@@ -150,10 +150,9 @@ public final class Homes {
 
     /** Returns the entry. It is still closing if it has a lock to release first. */
     Optional<Entry> fail(Entry closing, Optional<WriteResult.Written> lastWrite) throws HomeUnreachable {
-        var fail = Command.Fail.newBuilder()
-                .setSequence(closing.getSequence())
-                .setReleases(closing.getReleasesCount());
-        lastWrite.ifPresent(written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
+        var fail = Command.Fail.newBuilder().setSequence(closing.getSequence()).setReleases(closing.getReleasesCount());
+        lastWrite.ifPresent(
+                written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
         return entryOf(commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail)));
     }
 

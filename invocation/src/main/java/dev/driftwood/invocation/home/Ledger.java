@@ -210,7 +210,8 @@ final class Ledger {
     }
 
     private Verdict close(Command.Close close) {
-        running(close.getSequence()).ifPresent(entry -> entries.update(entry.toBuilder().setClosing(close.getFault())));
+        running(close.getSequence())
+                .ifPresent(entry -> entries.update(entry.toBuilder().setClosing(close.getFault())));
         return show(close.getSequence());
     }
 
@@ -246,7 +247,12 @@ final class Ledger {
             entries.putIntent(successor.getSequence(), step, intents.get(step));
         }
         entries.suspend(successor, Deliveries.waitAfter(closing));
-        return verdict(true, entries.end(closing, ended(closing, lastWriteVersion, ending, new AbandonedLocks()).build()));
+        return verdict(
+                true,
+                entries.end(
+                        closing,
+                        ended(closing, lastWriteVersion, ending, new AbandonedLocks())
+                                .build()));
     }
 
     /** Counts an attempt before it starts, so that a function that kills its node cannot do so for ever. */

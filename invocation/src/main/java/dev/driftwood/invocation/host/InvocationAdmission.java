@@ -113,7 +113,8 @@ public final class InvocationAdmission {
             return CompletableFuture.completedFuture(refuse("share"));
         }
         Flow flow = isShared ? Flow.ofInvocations("shared " + code) : flowOf(request);
-        if (backlogs.isFullOfWrites(flow, usual.writes()) || !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
+        if (backlogs.isFullOfWrites(flow, usual.writes())
+                || !backlogs.tryAdd(flow, SendId.of(request), usual.ofFunction())) {
             return CompletableFuture.completedFuture(refuse("backlog"));
         }
         boolean isShort = new Forecast(0, usual.ofFunction().toNanos()).isShort();

@@ -15,10 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
@@ -28,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +111,10 @@ public final class WorkerPool implements Workers, Stalls {
         /** Whether it has outlasted its slice by computing, and not only because its thread had to wait. */
         boolean overstays(long now) {
             Thread runner = thread;
-            return now - startedAt >= SLICE.toNanos() && runner != null && runner.getState() == Thread.State.RUNNABLE
- && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
+            return now - startedAt >= SLICE.toNanos()
+                    && runner != null
+                    && runner.getState() == Thread.State.RUNNABLE
+                    && cpuNanos() > 2 * expectedNanos + FORECAST_SLACK.toNanos();
         }
 
         long cpuNanos() {
@@ -135,8 +137,14 @@ public final class WorkerPool implements Workers, Stalls {
         long allowedNanos =
                 attempt.journey().isAwaited() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
-        var turn = new Turn(lane, attempt.journey().code(), attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
-        turn.holdsNoMemory = attempt.lodger().map(Lodger::holdsNothing).orElse(false) && attempt.journey().cpuNanos() == 0;
+        var turn = new Turn(
+                lane,
+                attempt.journey().code(),
+                attempt.journey().beganAtNanos() + allowedNanos,
+                rest.cpuNanos(),
+                guest);
+        turn.holdsNoMemory = attempt.lodger().map(Lodger::holdsNothing).orElse(false)
+                && attempt.journey().cpuNanos() == 0;
         if (attempt.journey().leg().kind() != Leg.Kind.READ) {
             // Placement has spoken for a leg that reads, on the node that chose where it runs.
             attempt.journey().joinsQueue(waitFor(rest.isShort()));
@@ -222,7 +230,9 @@ public final class WorkerPool implements Workers, Stalls {
     /** They go back one for each free place, so that the lane's queue never shows them to other functions. */
     private void releaseHeldBack(long now) {
         heldBackByCode.forEach((code, held) -> {
-            long onTheirWay = runningOf(code).filter(turn -> turn.wasHeldBack && !turn.overstays(now)).count();
+            long onTheirWay = runningOf(code)
+                    .filter(turn -> turn.wasHeldBack && !turn.overstays(now))
+                    .count();
             for (long room = roomToOverstay(code, now) - onTheirWay; room > 0 && !held.isEmpty(); room--) {
                 shortLane.add(held.remove());
             }
@@ -249,11 +259,15 @@ public final class WorkerPool implements Workers, Stalls {
     /** Returns whether it has to wait for others of its function, and if so keeps it until then. */
     private boolean holdBack(Turn turn, long now) {
         if (turn.holdsNoMemory && isShortOfMemory(turn.code)) {
-            unbegunByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            unbegunByCode
+                    .computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE))
+                    .add(turn);
             return true;
         } else if (turn.lane == shortLane && roomToOverstay(turn.code, now) <= 0) {
             turn.wasHeldBack = true;
-            heldBackByCode.computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE)).add(turn);
+            heldBackByCode
+                    .computeIfAbsent(turn.code, _ -> new PriorityQueue<>(BY_DUE))
+                    .add(turn);
             return true;
         }
         return false;
@@ -287,7 +301,11 @@ public final class WorkerPool implements Workers, Stalls {
         longLane.startWhatFits(now);
         Duration backlog = waitFor(false);
         freeAt = backlog.isZero() ? null : Deadline.after(backlog);
-        if (!isTimerSet && !(shortLane.waiting.isEmpty() && longLane.waiting.isEmpty() && heldBackByCode.isEmpty() && unbegunByCode.isEmpty())) {
+        if (!isTimerSet
+                && !(shortLane.waiting.isEmpty()
+                        && longLane.waiting.isEmpty()
+                        && heldBackByCode.isEmpty()
+                        && unbegunByCode.isEmpty())) {
             isTimerSet = true;
             CompletableFuture.delayedExecutor(SLICE.toNanos() / 2, TimeUnit.NANOSECONDS, Runnable::run)
                     .execute(this::onTimer);

@@ -66,12 +66,14 @@ final class QueueCursor {
         if (running.size() >= MAX_RUNNING) {
             return Optional.empty();
         }
-        return firstDue(outbox, range, running, now).or(() -> {
-            readAhead(outbox, now);
-            return firstDue(outbox, range, running, now);
-        }).or(() -> bySerial.size() < LOOK_AHEAD
-                ? Optional.empty()
-                : sweep.next(outbox, readThrough, event -> maySend(event, outbox, range, running), now));
+        return firstDue(outbox, range, running, now)
+                .or(() -> {
+                    readAhead(outbox, now);
+                    return firstDue(outbox, range, running, now);
+                })
+                .or(() -> bySerial.size() < LOOK_AHEAD
+                        ? Optional.empty()
+                        : sweep.next(outbox, readThrough, event -> maySend(event, outbox, range, running), now));
     }
 
     private boolean maySend(Event event, OutboxView outbox, HashRange range, List<KeyHash> running) {
@@ -130,7 +132,8 @@ final class QueueCursor {
         outbox.events(subscription, Stage.WAITING, readThrough)
                 .limit(LOOK_AHEAD - bySerial.size())
                 .forEach(event -> {
-                    bySerial.put(event.getSerial(), new Pending(KeyHash.of(event.getObject()), now + delayNanos(event)));
+                    bySerial.put(
+                            event.getSerial(), new Pending(KeyHash.of(event.getObject()), now + delayNanos(event)));
                     readThrough = event.getSerial();
                 });
     }

@@ -61,14 +61,17 @@ class InvocationAdmissionTest {
     void noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap() {
         learn(0);
 
-        assertThat(admittedOfAHundred(Duration.ofMillis(2))).as("calls admitted").isLessThanOrEqualTo(14);
+        assertThat(admittedOfAHundred(Duration.ofMillis(2)))
+                .as("calls admitted")
+                .isLessThanOrEqualTo(14);
     }
 
     private long admittedOfAHundred(Duration apart) {
         return IntStream.range(0, 100)
                 .filter(seed -> {
                     now += apart.toNanos();
-                    Request send = request("photos/any").toBuilder().setSeed(seed).build();
+                    Request send =
+                            request("photos/any").toBuilder().setSeed(seed).build();
                     return admission.admit(send, false).getNow(Optional.empty()).isPresent();
                 })
                 .count();

@@ -2,29 +2,29 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.SpillFolder;
 import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
-import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Request;
-import java.util.stream.IntStream;
-import dev.driftwood.cluster.Budget;
-import dev.driftwood.invocation.memory.Lodgings;
-import dev.driftwood.invocation.memory.SpillFolder;
+import dev.driftwood.invocation.wire.Verdict;
 import java.nio.file.Path;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class WorkerPoolTest {

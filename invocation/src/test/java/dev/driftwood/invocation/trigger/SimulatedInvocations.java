@@ -5,10 +5,12 @@ import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Inheritance;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
@@ -16,16 +18,14 @@ import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.wire.Applied;
-import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.wire.Inheritance;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.stream.LongStream;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /**
  * Runs accepted invocations one command at a time, through lost and rival attempts, and sometimes gives up on them. Each

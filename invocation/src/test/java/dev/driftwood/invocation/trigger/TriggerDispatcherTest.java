@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.trigger.EventSender.Result;
+import dev.driftwood.invocation.wire.AppliedWrite;
 import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.Mutation;
@@ -19,31 +23,27 @@ import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.wire.Applied;
 import dev.driftwood.store.wire.Backlog;
+import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.OutboxCommand;
+import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Intent;
-import dev.driftwood.store.wire.DeliveryFailure;
-import dev.driftwood.store.wire.OutboxQuery;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.LongStream;
-import dev.driftwood.invocation.home.InvocationIds;
-import dev.driftwood.invocation.wire.AppliedWrite;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Who waits for whom, and what is bounded. {@link TriggerSimulationTest} has exactly-once. */
@@ -128,7 +128,8 @@ class TriggerDispatcherTest {
         IntStream.range(0, 200).forEach(key -> freed.add("box/blocked" + key));
         runFor(Duration.ofSeconds(10));
         assertThat(report().getBacklogsList()).isEmpty();
-        assertThat(versions.values()).allSatisfy(each -> assertThat(each).isSorted().doesNotHaveDuplicates());
+        assertThat(versions.values())
+                .allSatisfy(each -> assertThat(each).isSorted().doesNotHaveDuplicates());
     }
 
     @Test
@@ -165,7 +166,10 @@ class TriggerDispatcherTest {
         onSend = (subscription, event) -> {
             Entry entry = accept(subscription, event);
             List<Long> next = subscription == 1 ? List.of(1L, 2L) : List.of(subscription + 1);
-            write("box/" + (subscription + 1), next, entry.getRequest().getOrigin().getCausesList());
+            write(
+                    "box/" + (subscription + 1),
+                    next,
+                    entry.getRequest().getOrigin().getCausesList());
             return succeed(entry);
         };
         runFor(Duration.ofSeconds(1));
@@ -201,7 +205,8 @@ class TriggerDispatcherTest {
                             .setSequence(sequence)
                             .setStep(keys.size())
                             .setPreviousWriteVersion(keys.size())
-                            .setEnding(Ending.newBuilder().setFault(Fault.newBuilder().setOfFunction(true)))));
+                            .setEnding(Ending.newBuilder()
+                                    .setFault(Fault.newBuilder().setOfFunction(true)))));
             return Result.TAKEN;
         };
         runFor(Duration.ofMillis(10));
@@ -230,10 +235,14 @@ class TriggerDispatcherTest {
             close(entry);
             Entry failed = fail(entry, settled);
             assertThat(failed.getEnding().getFault()).isEqualTo(TIMED_OUT);
-            assertThat(failed.getWritesList()).extracting(AppliedWrite::getVersion).containsExactly(7L);
+            assertThat(failed.getWritesList())
+                    .extracting(AppliedWrite::getVersion)
+                    .containsExactly(7L);
 
             String next = InvocationIds.successorOf(entry.getRequest().getId(), successors + 1);
-            assertThat(find(next).hasEntry()).as("a successor that has not started").isFalse();
+            assertThat(find(next).hasEntry())
+                    .as("a successor that has not started")
+                    .isFalse();
             commit(Command.newBuilder().setResume(Command.Resume.newBuilder().addSequences(entry.getSequence() + 1)));
             entry = find(next).getEntry();
             successors += entry.hasRequest() ? 1 : 0;
@@ -265,13 +274,18 @@ class TriggerDispatcherTest {
         for (int step = 0; step < keys.size(); step++) {
             var intent = Intent.newBuilder().setKey(keys.get(step)).setPreviousWriteVersion(step);
             commit(Command.newBuilder()
-                    .setIntend(Command.Intend.newBuilder().setSequence(sequence).setStep(step).setIntent(intent)));
+                    .setIntend(Command.Intend.newBuilder()
+                            .setSequence(sequence)
+                            .setStep(step)
+                            .setIntent(intent)));
         }
     }
 
     private Entry fail(Entry closing, long lastWriteVersion) {
         return commit(Command.newBuilder()
-                .setFail(Command.Fail.newBuilder().setSequence(closing.getSequence()).setPreviousWriteVersion(lastWriteVersion)));
+                .setFail(Command.Fail.newBuilder()
+                        .setSequence(closing.getSequence())
+                        .setPreviousWriteVersion(lastWriteVersion)));
     }
 
     private Verdict find(String id) {
@@ -319,8 +333,8 @@ class TriggerDispatcherTest {
     }
 
     private void write(String object, List<Long> subscriptions, List<Long> causes) {
-        var write = Commands.write(
-                new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, causes), Instant.EPOCH);
+        var write =
+                Commands.write(new Mutation.Append(ObjectName.parse(object), ByteString.EMPTY, causes), Instant.EPOCH);
         write.getTicketBuilder().setNonce(++nonces);
         write.getNotifyBuilder().addAllSubscriptions(subscriptions);
         shard.apply(

@@ -104,7 +104,11 @@ public final class Trials {
 
     /** The same for calls that may take as long as a run, most of which would end outside it. It counts until the last reply. */
     public Run saturateWithSlowCalls(String phase, Traffic traffic) {
-        return check(phase, custom(traffic, it -> it.closedLoop(saturatingClients(), plan.timing().measure())));
+        return check(
+                phase,
+                custom(
+                        traffic,
+                        it -> it.closedLoop(saturatingClients(), plan.timing().measure())));
     }
 
     /** The run at the highest rate that held, if any did. See {@link RateSearch}. */

@@ -129,7 +129,9 @@ public class OutboxView {
     }
 
     static ByteString lastWaitingKey(long subscription, String object) {
-        return LAST_WAITING.concat(number(subscription)).concat(number(KeyHash.of(object).value()));
+        return LAST_WAITING
+                .concat(number(subscription))
+                .concat(number(KeyHash.of(object).value()));
     }
 
     static ByteString number(long value) {

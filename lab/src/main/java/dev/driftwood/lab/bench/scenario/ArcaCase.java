@@ -73,10 +73,13 @@ final class ArcaCase {
         rig.warmUp(traffic);
 
         Policies.use(rig, Policies.PULL);
-        double pull = rig.trials().saturateWithSlowCalls("Arca's case, pull", traffic).correctPerSecond();
+        double pull =
+                rig.trials().saturateWithSlowCalls("Arca's case, pull", traffic).correctPerSecond();
         for (String rule : rules) {
             Policies.use(rig, rule);
-            double rate = rig.trials().saturateWithSlowCalls("Arca's case, " + rule, traffic).correctPerSecond();
+            double rate = rig.trials()
+                    .saturateWithSlowCalls("Arca's case, " + rule, traffic)
+                    .correctPerSecond();
             String what = "%s in Arca's case, over pull (%.1f/s against %.1f/s)".formatted(rule, rate, pull);
             report.add(Finding.atLeast("arca", what, rate / pull, 120));
         }
