@@ -42,9 +42,11 @@ final class Operands {
         String number = type.bytes() == Integer.BYTES
                 ? Integer.toUnsignedString((int) bits) + "u"
                 : "((u64)" + Long.toUnsignedString(bits) + "u)";
-        return type == ValueType.I32 || type == ValueType.I64
-                ? number
-                : "__builtin_bit_cast(" + cType(type) + ", " + number + ")";
+        if (type == ValueType.I32 || type == ValueType.I64) {
+            return number;
+        }
+        boolean isNan = Double.isNaN(type == ValueType.F32 ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits));
+        return "__builtin_bit_cast(" + cType(type) + ", " + (isNan ? "DW_OPAQUE(" + number + ")" : number) + ")";
     }
 
     static Sum asSum(String operand) {

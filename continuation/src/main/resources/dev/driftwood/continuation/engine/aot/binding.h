@@ -31,6 +31,8 @@ _Noreturn void dw_trap(dw_instance *instance, int cause);
 u64 dw_host(dw_instance *instance, s32 import, u64 *arguments);
 __attribute__((cold, noinline, preserve_most)) void dw_lower_floor(dw_instance *instance);
 
+/* For the bits of a NaN. clang takes one NaN for as good as another, and would drop a choice between two. */
+#define DW_OPAQUE(number) ({ __auto_type dw_bits = (number); __asm__("" : "+r"(dw_bits)); dw_bits; })
 #define DW_LIKELY(condition) __builtin_expect(!!(condition), 1)
 #define DW_TRAP(cause) goto dw_##cause
 #define DW_REQUIRE(condition, cause) if (!DW_LIKELY(condition)) DW_TRAP(cause)
