@@ -8,6 +8,7 @@
 #include "clip/container.h"
 #include "io/ffmpeg.h"
 #include "sound/endings.h"
+#include "sound/continuity.h"
 
 enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 8, STEREO = 2 };
 
@@ -26,6 +27,7 @@ static const int64_t UNKNOWN = INT64_MIN;
 
 struct sound {
   container file;
+  continuity continuity;
   AVCodecContext *decoder;
   AVPacket *packet;
   AVFrame *decoded;
@@ -77,18 +79,18 @@ static bool is_ogg_flac(const sound *self) {
 }
 
 static bool read_packet(sound *self) {
-  if (!container_read(&self->file, self->packet)) return false;
+  if (!continuity_read(&self->continuity, &self->file, self->packet)) return false;
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
   if (self->packet->pts != AV_NOPTS_VALUE) self->packets_end = av_sat_add64(self->packet->pts, self->packet->duration);
   return true;
 }
 
-// Whether what cannot be decoded comes after the sound. A stream that was recorded may stop within a frame.
+// Whether what cannot be decoded comes after the sound.
 static bool is_after_sound(sound *self) {
   int64_t duration = self->file.track->duration;
   if (container_is(&self->file, "flac")) return duration > 0 && decoded_end(self) >= duration;
-  return (container_is(&self->file, "mp3") || container_is(&self->file, "aac")) && !read_packet(self);
+  return (container_is(&self->file, "mp3") || self->continuity.has_other_data) && !read_packet(self);
 }
 
 // Decodes the next piece of sound into `decoded`. False at the end.
@@ -162,6 +164,7 @@ static _Noreturn void fail_past_end(sound *self) {
 static bool seek_to_start(sound *self, int64_t lead) {
   AVRational unit = self->file.track->time_base;
   int64_t time = self->origin + av_rescale_q(self->start - lead, (AVRational){1, self->rate}, unit);
+  continuity_expect_seek(&self->continuity, &self->file);
   if (lead >= self->start) container_rewind(&self->file);
   bool is_rewound = lead >= self->start || !container_seek(&self->file, time);
   avcodec_flush_buffers(self->decoder);
@@ -175,9 +178,7 @@ static bool seek_to_start(sound *self, int64_t lead) {
 
 // ADTS has neither an index nor timestamps, but all its packets are equally long.
 static void skip_to_start(sound *self, int64_t lead) {
-  while (self->block_start < self->start - lead && container_read(&self->file, self->packet)) {
-    self->block_start += self->block->nb_samples;
-  }
+  while (self->block_start < self->start - lead && read_packet(self)) self->block_start += self->block->nb_samples;
 }
 
 // Ogg FLAC says only when each page ends, and one that was trimmed does not begin at zero. So we count back from the first.

@@ -183,6 +183,58 @@ class TranscodeTest {
         assertThat(transcode("unmarked", "'output': 'b/out.mp3'")).isBetween(1900L, 3000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"whole.opus", "whole.ogg", "whole.oga"})
+    void anOggThatLacksAPageFailsUnlessItIsABroadcastThatWasJoinedLate(String source) {
+        bench.ffmpeg("-i tune.wav -t 5 " + source);
+        bench.derive(source, "spliced", file -> withoutPageBefore(file, file.length * 3 / 4));
+        attempt("spliced", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "missing");
+        assertThat(transcode("spliced", "'output': 'b/out.mp3', 'length_ms': 500"))
+                .isEqualTo(500);
+
+        bench.derive(source, "joined", file -> withoutPageBefore(file, startOfPage(file, 3)));
+        assertThat(transcode("joined", "'output': 'b/out.mp3'")).isBetween(3500L, 5000L);
+    }
+
+    private static int startOfPage(byte[] ogg, int number) {
+        String text = new String(ogg, ISO_8859_1);
+        return IntStream.range(0, number).reduce(0, (at, _) -> text.indexOf("OggS", at + 1));
+    }
+
+    private static byte[] withoutPageBefore(byte[] ogg, int position) {
+        String text = new String(ogg, ISO_8859_1);
+        int end = text.lastIndexOf("OggS", position);
+        return (text.substring(0, text.lastIndexOf("OggS", end - 1)) + text.substring(end)).getBytes(ISO_8859_1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-f adts", "-f mp3 -write_xing 0"})
+    void framesThatAreCutOrEndInZerosFailThoughNothingSaysHowManyThereWere(String encoding) {
+        bench.ffmpeg("-i tune.wav -t 3 " + encoding + " whole");
+        bench.shell("head -c -20 whole >cut; (head -c 20000 whole; head -c 20000 /dev/zero) >zeroed");
+        for (String source : List.of("cut", "zeroed")) {
+            attempt(source, "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
+            assertThat(transcode(source, "'output': 'b/out.mp3', 'length_ms': 500"))
+                    .isEqualTo(500);
+        }
+        bench.shell("(cat whole; seq 100) >followed; (cat whole; head -c 1000 /dev/zero) >padded");
+        for (String source : List.of("followed", "padded")) {
+            assertThat(transcode(source, "'output': 'b/out.mp3'")).isCloseTo(3000, within(100L));
+        }
+    }
+
+    /** Such frames have no times, so a hole also moves an excerpt that begins after it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-f adts", "-f mp3"})
+    void aHoleAmongFramesFails(String encoding) {
+        bench.ffmpeg("-i tune.wav -t 9 " + encoding + " whole");
+        bench.shell("(head -c 20000 whole; head -c 8192 /dev/zero; tail -c +28193 whole) >holed");
+        for (int startMs : List.of(7000, 0)) {
+            attempt("holed", "'length_ms': 1500, 'start_ms': " + startMs)
+                    .assertFailedWithoutWriting("bad_media", "corrupt");
+        }
+    }
+
     @Test
     void aPauseInAClipsSoundIsSilenceAndMovesWhatFollows() {
         bench.ffmpeg("-t 3 -i tune.wav -af 'asetpts=PTS+gte(T\\,1)/TB' -c:a flac paused.mkv");
