@@ -12,7 +12,8 @@ enum { LEVELS = 256, LIGHT_BITS = 14, FULL_LIGHT = 1 << LIGHT_BITS, MATRIX_BITS 
 
 struct colour_transform {
   colour_model model;
-  cmsHTRANSFORM tables;  // If it is set, nothing below is used.
+  cmsHTRANSFORM deep_tables;  // The same as `tables`, from 16 bits, if they need that depth.
+  cmsHTRANSFORM tables;       // If it is set, nothing below is used.
 
   int32_t to_light[RGB][LEVELS];
   int32_t matrix[RGB][RGB];  // From the source's light to that of sRGB's primaries.
@@ -32,6 +33,7 @@ static colour_transform *transform_new(colour_model model) {
 
 void colour_transform_free(colour_transform *self) {
   if (self != NULL && self->tables != NULL) cmsDeleteTransform(self->tables);
+  if (self != NULL && self->deep_tables != NULL) cmsDeleteTransform(self->deep_tables);
   free(self);
 }
 
@@ -88,13 +90,31 @@ static colour_transform *unless_srgb(colour_transform *self) {
   return NULL;
 }
 
-static cmsHTRANSFORM tables_to_srgb(cmsHPROFILE profile, colour_model model) {
+// Whether one step of the source's greys passes over levels of sRGB.
+static bool is_steep(const colour_transform *self) {
+  // Rounding alone makes steps of two.
+  enum { MAX_STEP = 2 };
+  for (int level = 0, before = 0; level < LEVELS; level++) {
+    uint8_t grey[RGB] = {level, level, level};
+    if (self->tables != NULL) cmsDoTransform(self->tables, grey, grey, 1);
+    int shown = self->tables != NULL ? grey[1] : self->to_level[self->to_light[1][level]];
+    if (level > 0 && shown - before > MAX_STEP) return true;
+    before = shown;
+  }
+  return false;
+}
+
+static void read_tables(colour_transform *self, cmsHPROFILE profile) {
   cmsHPROFILE srgb = cmsCreate_sRGBProfile();
   static const cmsUInt32Number TYPES[] = {
       [RGB_MODEL] = TYPE_RGB_8, [CMYK_MODEL] = TYPE_CMYK_8_REV, [LAB_MODEL] = TYPE_Lab_8};
-  cmsHTRANSFORM tables = cmsCreateTransform(profile, TYPES[model], srgb, TYPE_RGB_8, INTENT_PERCEPTUAL, 0);
+  self->tables = cmsCreateTransform(profile, TYPES[self->model], srgb, TYPE_RGB_8, INTENT_PERCEPTUAL, 0);
+  if (self->tables != NULL && self->model == RGB_MODEL && is_steep(self)) {
+    // Without the flag lcms2 would sample the steep curve on an even grid.
+    self->deep_tables =
+        cmsCreateTransform(profile, TYPE_RGBA_16, srgb, TYPE_RGBA_8, INTENT_PERCEPTUAL, cmsFLAGS_CLUT_PRE_LINEARIZATION);
+  }
   cmsCloseProfile(srgb);
-  return tables;
 }
 
 colour_transform *colour_transform_from_profile(const uint8_t *bytes, size_t length, colour_model model) {
@@ -107,7 +127,7 @@ colour_transform *colour_transform_from_profile(const uint8_t *bytes, size_t len
   bool has_curves = false;
   if (profile != NULL && cmsGetColorSpace(profile) == SPACES[model]) {
     if (model != GREY_MODEL && (model != RGB_MODEL || cmsIsTag(profile, cmsSigAToB0Tag))) {
-      self->tables = tables_to_srgb(profile, model);
+      read_tables(self, profile);
     } else {
       has_curves = read_curves(self, profile) && (model == GREY_MODEL || read_matrix(self, profile));
     }
@@ -213,12 +233,7 @@ static __attribute__((noinline)) void apply_curves(const colour_transform *self,
 }
 
 bool colour_transform_needs_depth(const colour_transform *self) {
-  // Rounding alone makes steps of two.
-  enum { MAX_STEP = 2 };
-  for (int level = 1; self != NULL && self->tables == NULL && level < LEVELS; level++) {
-    if (self->to_level[self->to_light[1][level]] - self->to_level[self->to_light[1][level - 1]] > MAX_STEP) return true;
-  }
-  return false;
+  return self != NULL && (self->tables == NULL ? is_steep(self) : self->deep_tables != NULL);
 }
 
 // A deep sample is 257 times its level, and the curve is nearly straight between two levels.
@@ -231,7 +246,8 @@ static inline int deep_light(const int32_t to_light[LEVELS], int sample) {
 
 void narrow_pixels(const colour_transform *self, const uint16_t *from, uint8_t *to, size_t count) {
   for (size_t i = 0; i < count * RGBA; i++) to[i] = (from[i] + DEEP_STEP / 2) / DEEP_STEP;
-  for (size_t at = 0; self != NULL && at < count * RGBA; at += RGBA) {
+  if (self != NULL && self->deep_tables != NULL) cmsDoTransform(self->deep_tables, from, to, count);
+  for (size_t at = 0; self != NULL && self->tables == NULL && at < count * RGBA; at += RGBA) {
     int light[RGB];
     for (int c = 0; c < RGB; c++) light[c] = deep_light(self->to_light[c], from[at + c]);
     for (int c = 0; c < RGB; c++) to[at + c] = mix(self, self->matrix[c], light[0], light[1], light[2]);

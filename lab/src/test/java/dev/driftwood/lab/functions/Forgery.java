@@ -136,6 +136,33 @@ final class Forgery {
         return insert(stream, stream.length, Arrays.copyOf(ascii("TAGA title"), 128));
     }
 
+    /** An ICC profile of sRGB's primaries in linear light, as a look-up table of the colour cube's eight corners. */
+    static byte[] linearProfileAsATable() {
+        double[][] primaries = {{0.4360, 0.2225, 0.0139}, {0.3851, 0.7169, 0.0971}, {0.1431, 0.0606, 0.7139}};
+        int tableAt = 144;
+        var profile = ByteBuffer.allocate(tableAt + 124);
+        profile.putInt(profile.capacity()).putInt(8, 0x0210_0000);
+        profile.put(12, "scnrRGB XYZ ".getBytes(ISO_8859_1)).put(36, "acsp".getBytes(ISO_8859_1));
+        profile.position(68).putInt(0xF6D6).putInt(0x1_0000).putInt(0xD32D);
+        profile.position(128).putInt(1).put("A2B0".getBytes(ISO_8859_1));
+        profile.putInt(tableAt).putInt(profile.capacity() - tableAt);
+        profile.put("mft2".getBytes(ISO_8859_1)).putInt(0).put(new byte[] {3, 3, 2, 0});
+        IntStream.range(0, 9).forEach(cell -> profile.putInt(cell % 4 == 0 ? 0x1_0000 : 0));
+        int straightCurve = 0xFFFF;
+        profile.putShort((short) 2).putShort((short) 2);
+        profile.putInt(straightCurve).putInt(straightCurve).putInt(straightCurve);
+        for (int corner = 0; corner < 8; corner++) {
+            for (int axis = 0; axis < 3; axis++) {
+                double sum = 0;
+                for (int primary = 0; primary < 3; primary++) {
+                    sum += ((corner >> (2 - primary)) & 1) * primaries[primary][axis];
+                }
+                profile.putShort((short) Math.round(sum * 0x8000));
+            }
+        }
+        return profile.putInt(straightCurve).putInt(straightCurve).putInt(straightCurve).array();
+    }
+
     static byte[] firstHalf(byte[] file) {
         return Arrays.copyOf(file, file.length / 2);
     }

@@ -32,6 +32,7 @@ class UnusualPicturesTest {
         bench.ffmpeg("-i photo.ppm -vf noise=alls=20 noisy.ppm");
         bench.shell("convert -size 16x384 gradient:'#404040'-black -rotate 90 -depth 16 PNG48:dark.png;"
                 + " convert dark.png -colorspace RGB -set colorspace sRGB -strip PNG48:linear.png");
+        bench.write("table.icc", Forgery.linearProfileAsATable());
     }
 
     private static Workbench.Ran attempt(String source, String options) {
@@ -174,6 +175,8 @@ class UnusualPicturesTest {
             deep.avif | avifenc -s 9 --min 0 --max 0 -d 12 -y 420 -r limited --cicp 1/8/1 linear.png deep.avif
             deep.png  | convert linear.png -profile %s/ghostscript/scrgb.icc PNG48:deep.png
             deep.tif  | convert linear.png -profile %s/ghostscript/scrgb.icc -type TrueColor deep.tif
+            deep.png  | convert linear.png -profile table.icc PNG48:deep.png
+            deep.tif  | convert linear.png -profile table.icc -type TrueColor deep.tif
             """)
     void aDeepPictureKeepsItsShadows(String source, String command) {
         bench.shell(command.formatted(PROFILES));
