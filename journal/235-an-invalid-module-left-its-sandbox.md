@@ -31,3 +31,9 @@ the specification makes one byte, and one selects between references in code tha
 
 Prepared modules have a new format, and both engines new names, so every module is prepared and compiled anew. V8's limits now apply:
 a function of 7,654,321 bytes, and a `br_table` of 65,520 targets.
+
+## What was tried against it
+
+A second reader ran three editions of the specification's test suite, with a `_start` added to each module. Of 2,590 invalid or malformed modules, all were refused but 12, which
+V8 accepts too: adding `_start` had mended them, or a later edition allows them. No valid module was called invalid. Modules with imports, or with features that functions cannot have, were not run.
+One valid module was refused for its `switch` of over 10,000 cases, as the guide says. Over 21,000 assertions held on each engine, and with every function split.

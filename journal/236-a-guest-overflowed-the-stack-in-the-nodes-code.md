@@ -26,3 +26,7 @@ The first reproduction now opens its file at the deepest point that it can reach
 One system call for each turn on the JVM engine, and one for about every 80 levels of a recursion. A guest thread's stack is 48 MiB of
 address space and not 32. How deep a recursion with very large frames gets still depends on the engine and the JIT.
 [Journal 195](195-a-move-turned-a-success-into-a-trap.md) raised the two sizes to 120 and 128 MiB.
+
+## What was tried against it
+
+A second reader read the measuring and found no way past it. The depth that depends on the engine is now [a known issue with a test](358-large-frames-nest-deeper-on-one-engine.md).

@@ -23,3 +23,7 @@ now gets native code in 52 s on three cores.
 ## Cost
 
 A module that is very hard to optimise for its size now runs slower.
+
+## What was tried against it
+
+A second reader read how the time is added up and how the files that are left are found, and found nothing.

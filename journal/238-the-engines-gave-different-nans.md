@@ -24,3 +24,7 @@ The first reproduction now succeeds on its second attempt, with both appends.
 ## Cost
 
 A comparison and a selection for each computed float that is stored, passed or returned. I did not measure it. C prints 0.0 / 0.0 as `nan`, and never as `-nan`.
+
+## What was tried against it
+
+A second reader followed values through branches and blocks, and required the canonical bits wherever the specification's tests expect a NaN. Both engines gave them, but [not with clang 22](356-a-newer-clang-dropped-the-canonical-nan.md).

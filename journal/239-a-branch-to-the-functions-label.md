@@ -21,3 +21,7 @@ random valid ones of its kind, six failed before, and none does now. All that I 
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader ran the specification's tests of branches, blocks and unreachable code on both engines, and found nothing.

@@ -27,3 +27,7 @@ built without the fix. Its first case failed, at 102 MB, while the image still w
 
 Code and images of between 64 KiB and 1 MiB now need room in the temporary folder. When more large modules are in use than fit, their calls are slower, and fewer run at once.
 A start-up that left over 64 KiB beside its memory is parsed for each call. A custom section's name may have 1,024 bytes.
+
+## What was tried against it
+
+A second reader read only the budgets in `invocation`, and found no leak. Eight slow reads of large modules hold all the buffers, and other code then waits for them.

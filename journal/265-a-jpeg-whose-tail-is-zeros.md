@@ -36,3 +36,7 @@ None of 1,536 real pictures is newly refused, and none of 4,000 generated arithm
 A flat picture whose scan ends in four whole bytes of zeros, and which also has filler, is now refused: its bytes are those of a damaged one.
 An arithmetic JPEG that is cut and given an end marker is valid by the standard, and 4 of 120 still pass. The rule for those reads
 one field of libjpeg's private state.
+
+## What was tried against it
+
+A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none. No new picture was run.

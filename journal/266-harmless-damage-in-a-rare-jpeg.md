@@ -25,3 +25,7 @@ byte's padding. libjpeg keeps its position in bits to itself, and we found no ot
 
 A progressive JPEG without its end marker takes the time of a full reading, and 10 more bytes of memory for each block. An arithmetic JPEG that
 lacks only its last few bytes may pass for one that lacks its end marker.
+
+## What was tried against it
+
+A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none. No new picture was run.

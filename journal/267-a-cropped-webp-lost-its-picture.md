@@ -20,3 +20,7 @@ libwebp is never asked to cut the top of a picture that has alpha, or to scale a
 ## Cost
 
 The rows above the cut are scaled and held too, so a small cut from the bottom of a large transparent WebP needs more memory.
+
+## What was tried against it
+
+A second reader read the change, and found nothing. No new picture was run.

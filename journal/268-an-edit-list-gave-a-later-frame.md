@@ -24,3 +24,7 @@ All 2,850 frames of 96 edited clips, in four codecs, had the bytes of the same f
 ## Cost
 
 A preview of an MP4 reads up to 16 frames past the wanted one, as one of Matroska does. Sound is still cut by FFmpeg, at whole packets: after two cuts we measured 8 ms.
+
+## What was tried against it
+
+A second reader read `edit_list.c` for overflows and endless loops, and found none. No clip was run.

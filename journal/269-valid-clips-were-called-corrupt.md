@@ -20,3 +20,7 @@ Frames that an edit list hides are now taken from it too, so their damage is see
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader read when the decoder is told to give every frame, and found nothing. No new clip was run.

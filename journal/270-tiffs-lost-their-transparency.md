@@ -21,3 +21,7 @@ Of the real pictures, one TIFF of 12 bits is newly read, and none is newly refus
 ## Cost
 
 Every sample passes through 16 bits. CMYK and Lab with alpha are converted before they shrink.
+
+## What was tried against it
+
+A second reader read `tiff_samples.c` for overflows at each depth and for palettes that are read out of bounds, and found none.

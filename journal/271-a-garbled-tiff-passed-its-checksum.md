@@ -19,3 +19,7 @@ The recipe makes it inflate the rest.
 ## Cost
 
 The native build links Debian's libtiff, and lacks this edit like the others for damage.
+
+## What was tried against it
+
+A second reader read the edit for strips with spare rows or without a checksum, and found nothing.

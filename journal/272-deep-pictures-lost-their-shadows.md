@@ -10,7 +10,7 @@ Colours are [converted once the picture is small](84-colours-are-converted-once-
 
 ## Fix
 
-If one step of 8 bits in the source's curve is more than two of sRGB's, a deep HEIC, AVIF, PNG or TIFF is converted as it is decoded. A profile that is a look-up table is still applied afterwards.
+If one step of 8 bits in the source's curve is more than two of sRGB's, a deep HEIC, AVIF, PNG or TIFF is converted as it is decoded. [So is one whose profile is a look-up table](357-deep-pictures-with-tables-lost-their-shadows.md).
 
 ## Test
 
@@ -19,3 +19,7 @@ If one step of 8 bits in the source's curve is more than two of sRGB's, a deep H
 ## Cost
 
 Such pictures pay for the conversion at every pixel of the source. An interlaced PNG of that kind is held at 8 bytes a pixel.
+
+## What was tried against it
+
+A second reader gave it a linear profile that is a look-up table, which [still lost the shadows](357-deep-pictures-with-tables-lost-their-shadows.md).

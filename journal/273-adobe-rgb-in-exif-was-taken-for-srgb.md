@@ -29,3 +29,7 @@ We compared 679 real clips and recordings with FFmpeg again, before the last of 
 ## Cost
 
 Those photographs take the slower way of any picture with a profile.
+
+## What was tried against it
+
+A second reader read `exif.c` for offsets that point outside the data, and found none.

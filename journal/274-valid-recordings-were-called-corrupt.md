@@ -22,3 +22,7 @@ The first reproduction now passes. No real recording is newly refused. `probe`'s
 ## Cost
 
 MP3, ADTS and FLAC cost one more small read, at their end.
+
+## What was tried against it
+
+A second reader ran joined and tagged files, which were read, and cut and holed ones, which [succeeded wrongly](355-sound-was-joined-across-a-hole.md). Two joined MP3s that each have an ID3v2 tag and a length were refused, before that fix too.

@@ -20,3 +20,7 @@ where the file does. We first required the mark, and four real files that had co
 ## Cost
 
 A seek in Ogg FLAC decodes a page or two more. A file that is cut exactly between two pages passes for a recording that was stopped.
+
+## What was tried against it
+
+A second reader took a page out of the middle, and [the sound was joined across the gap](355-sound-was-joined-across-a-hole.md).

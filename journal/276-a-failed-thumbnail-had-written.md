@@ -21,3 +21,7 @@ bucket that is deleted, between two writes cannot be foreseen, and the documents
 ## Cost
 
 Each rendition after the first costs as many commits as one more write. A call with one output costs nothing more.
+
+## What was tried against it
+
+A second reader read the checks before the first write, and found nothing. They were not run under faults.
