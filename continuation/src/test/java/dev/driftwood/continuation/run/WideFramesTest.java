@@ -21,7 +21,8 @@ class WideFramesTest {
                   (func (export "_start") (call $down (i32.const 10000))))""".formatted("i64 ".repeat(1000), "(drop (local.get 1000))".repeat(9000)));
 
         var successes = recursion.each().stream()
-                .map(engine -> LocalRunner.inPlace(engine, Runs.objects()).run("{}").outcome())
+                .map(engine ->
+                        LocalRunner.inPlace(engine, Runs.objects()).run("{}").outcome())
                 .map(Outcome.Succeeded.class::isInstance)
                 .toList();
 

@@ -160,7 +160,10 @@ final class Forgery {
                 profile.putShort((short) Math.round(sum * 0x8000));
             }
         }
-        return profile.putInt(straightCurve).putInt(straightCurve).putInt(straightCurve).array();
+        return profile.putInt(straightCurve)
+                .putInt(straightCurve)
+                .putInt(straightCurve)
+                .array();
     }
 
     static byte[] firstHalf(byte[] file) {

@@ -45,7 +45,8 @@ final class Operands {
         if (type == ValueType.I32 || type == ValueType.I64) {
             return number;
         }
-        boolean isNan = Double.isNaN(type == ValueType.F32 ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits));
+        boolean isNan =
+                Double.isNaN(type == ValueType.F32 ? Float.intBitsToFloat((int) bits) : Double.longBitsToDouble(bits));
         return "__builtin_bit_cast(" + cType(type) + ", " + (isNan ? "DW_OPAQUE(" + number + ")" : number) + ")";
     }
 
