@@ -13,8 +13,8 @@ A [proof of downtime](94-one-witness-cannot-clear-a-disk.md) cleared the disk. I
 The proof and its probes are gone. Each round is noted in a `BootFile` in memory, after the disk has synced it and before anybody is told. So an honest disk is never behind it, and one that has forgotten something is. A process that finds its disk current needs only what a running node needs.
 
 - The file also covers the records that the node keeps as a witness. If those went back, it clears nobody.
-- A disk that is known to be old retires only once another node answers. Retiring at once would have destroyed a cluster whose disks were all put back on purpose. Those wait for `trust`.
-- A copy may have run on another machine meanwhile. So a start without the file begins a new generation, which each witness syncs before it answers. Read and write quorums meet, so the first machine's next round is refused.
+- A disk that is known to be old retires only once another node answers. Retiring at once would have destroyed a cluster whose disks were all put back on purpose. Those wait for `trust`, also while the others are being trusted one by one.
+- A copy may have run on another machine meanwhile. So a start without the file begins a new generation, which each witness syncs before it answers. Read and write quorums meet, so the first machine's next round is refused. A review found that an old backup would so have shut out the running node, so a start now asks once without its generation.
 
 ## Test
 

@@ -136,8 +136,12 @@ class RebootsTest {
             assertStaysSilent(cluster.node(0));
 
             cluster.runUntil(() -> nodes.stream().allMatch(node -> node.groups().isWaitingForWitnesses()));
-            nodes.forEach(node -> node.groups().witnesses().trustDisk());
+            nodes.subList(0, 2).forEach(node -> node.groups().witnesses().trustDisk());
+            assertThat(cluster.node(0).items()).containsOnly("first");
+            assertStaysSilent(cluster.node(2));
+            cluster.node(2).groups().witnesses().trustDisk();
 
+            cluster.runUntil(cluster.node(2).groups()::isReady);
             assertThat(cluster.node(0).items()).containsOnly("first");
             assertThat(nodes).noneMatch(Node::hasRetired);
         }

@@ -56,6 +56,7 @@ public final class Promises {
                 .setVoted(first.getVoted() || second.getVoted())
                 .setAcknowledged(Math.max(first.getAcknowledged(), second.getAcknowledged()))
                 .setCommitted(Math.max(one.getCommitted(), other.getCommitted()))
+                .setDoubtfulTerm(Math.max(one.getDoubtfulTerm(), other.getDoubtfulTerm()))
                 .setHeldTerm(held.term())
                 .setHeldIndex(Math.max(0, held.index()))
                 .build();

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.Address;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,10 +52,13 @@ final class RollbackCheck {
     sealed interface Verdict {}
 
     /**
-     * @param promised all that the disk is known to have promised
-     * @param floors what it may have promised besides, if witnesses had to be excused
+     * @param promised all that the disk is known to have promised, or may have if witnesses had to be excused
+     * @param byRestoredDisks whether any of those who answered was put back too
      */
-    record Cleared(List<Progress> promised, Map<Integer, Floor> floors) implements Verdict {}
+    record Cleared(List<Progress> promised, boolean byRestoredDisks) implements Verdict {}
+
+    /** The answers would clear something, and must be given again under this start's generation. */
+    record Provisional() implements Verdict {}
 
     record Old(String evidence) implements Verdict {}
 
@@ -64,6 +68,14 @@ final class RollbackCheck {
     /** A replica may have acknowledged entries up to {@code log}, and voted in terms up to {@code term}, without knowing. */
     record Floor(LogPosition log, long term) {
         static final Floor NONE = new Floor(LogPosition.NONE, -1);
+
+        Progress asPromise(int group) {
+            return Promises.none(group).toBuilder()
+                    .setHeldTerm(log.term())
+                    .setHeldIndex(log.index())
+                    .setDoubtfulTerm(term)
+                    .build();
+        }
 
         Floor orHigher(Floor other) {
             return new Floor(log.orLater(other.log), Math.max(term, other.term));
@@ -82,6 +94,9 @@ final class RollbackCheck {
     private final boolean mayBeClearedByPeers;
     private final Set<NodeId> replaced = ConcurrentHashMap.newKeySet();
     private volatile Set<NodeId> goneForGood = Set.of();
+
+    /** A generation shuts out every other copy of the disk, which an old backup must not do to the node that is running. */
+    private volatile boolean showsGeneration;
 
     /** The counter, witnesses and replicas are as they were found on the disk. */
     RollbackCheck(
@@ -117,7 +132,7 @@ final class RollbackCheck {
         }
         var request = RecallRequest.newBuilder()
                 .addAllGroups(found.keySet())
-                .setGeneration(generation)
+                .setGeneration(showsGeneration ? generation : 0)
                 .build();
         var inquiry = new Inquiry(quorums, map, asked.size(), onVerdict);
         asked.forEach(
@@ -200,15 +215,21 @@ final class RollbackCheck {
                 return new Old("its disk is an old copy. " + answer.getKey() + " remembers " + loss.get());
             }
         }
-        if (suffice(answers, quorums, map)) {
-            var floors = new HashMap<Integer, Floor>();
+        boolean suffices = suffice(answers, quorums, map);
+        List<Progress> clearable = found.values().stream()
+                .filter(own -> mayBeClearedByPeers && haveAllVotersAnswered(own, answers.values()))
+                .toList();
+        if (!showsGeneration && (suffices || !clearable.isEmpty())) {
+            showsGeneration = true;
+            return new Provisional();
+        }
+        if (suffices) {
+            var promised = new ArrayList<Progress>();
+            answers.values().forEach(answer -> promised.addAll(answer.getPromisedList()));
             if (!excusesNobody(answerers(answers.values()), quorums)) {
-                found.keySet().forEach(group -> floors.put(group, floorOf(group, answers.values())));
+                found.keySet().forEach(group -> promised.add(floorOf(group, answers.values()).asPromise(group)));
             }
-            List<Progress> promised = answers.values().stream()
-                    .flatMap(answer -> answer.getPromisedList().stream())
-                    .toList();
-            return new Cleared(promised, floors);
+            return new Cleared(promised, answers.values().stream().anyMatch(Recollection::getWasRestored));
         }
         answers.forEach(this::noteIfReplaced);
         var silent = new TreeSet<NodeId>();
@@ -216,11 +237,7 @@ final class RollbackCheck {
         silent.removeAll(answerers(answers.values()));
         silent.addAll(silentSeeds(answers, quorums));
         silent.addAll(silentPeers(answerers(answers.values()), quorums, map));
-        for (Progress own : found.values()) {
-            if (mayBeClearedByPeers && haveAllVotersAnswered(own, answers.values())) {
-                clearedByPeers.putIfAbsent(own.getGroup(), floorOf(own.getGroup(), answers.values()));
-            }
-        }
+        clearable.forEach(own -> clearedByPeers.putIfAbsent(own.getGroup(), floorOf(own.getGroup(), answers.values())));
         return new Undecided(List.copyOf(silent), Map.copyOf(clearedByPeers));
     }
 

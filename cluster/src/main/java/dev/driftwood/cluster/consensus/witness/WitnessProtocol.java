@@ -72,11 +72,10 @@ public final class WitnessProtocol {
     private volatile boolean isKnownOld;
 
     /**
-     * @param held for each group, the furthest entry that the disk had acknowledged
-     * @param fromPeers what peers said in the place of witnesses that were excused
+     * @param floors for each group, what the disk has or may have promised
      * @param fromRound the round that must be confirmed first
      */
-    private record Clearance(Map<Integer, LogPosition> held, Map<Integer, Floor> fromPeers, long fromRound) {}
+    private record Clearance(Map<Integer, Floor> floors, long fromRound) {}
 
     /** The node can be a witness of others from now on. */
     public WitnessProtocol(WitnessEnvironment node) {
@@ -90,7 +89,7 @@ public final class WitnessProtocol {
 
     /** Has a disk that has never been used vouched for. It cannot be an old copy. */
     public void startWithNewDisk() {
-        clear(List.of(), Map.of(), 0);
+        clear(List.of(), 0);
     }
 
     /** Has the disk checked and then vouched for, given how far each replica on it had got. */
@@ -101,7 +100,7 @@ public final class WitnessProtocol {
             node.schedule(Duration.ZERO, () -> run(checkOf(found)));
         } else if (lastRound.isPresent() && !reporter.witnesses().isEmpty()) {
             // Its first round shows that no copy of it has been cleared elsewhere.
-            clear(lastRound.get().getReplicasList(), Map.of(), 1);
+            clear(lastRound.get().getReplicasList(), 1);
         } else {
             reporter.beginGeneration(() -> node.schedule(Duration.ZERO, () -> run(checkOf(found))));
         }
@@ -160,17 +159,15 @@ public final class WitnessProtocol {
     /** Whether a replica may vote for a candidate, itself included, whose log ends there. */
     public boolean maySupport(GroupId group, LogPosition candidate) {
         Clearance cleared = clearance;
-        return !candidate.isBefore(
-                cleared != null
-                        ? cleared.held().getOrDefault(group.value(), LogPosition.NONE)
-                        : clearedByPeers.getOrDefault(group.value(), Floor.NONE).log());
+        Map<Integer, Floor> floors = cleared != null ? cleared.floors() : clearedByPeers;
+        return !candidate.isBefore(floors.getOrDefault(group.value(), Floor.NONE).log());
     }
 
     /** The last term in which that group's replica may have voted without knowing it, or -1. */
     public long lastDoubtfulTerm(GroupId group) {
         Clearance cleared = clearance;
-        Floor floor = cleared == null ? Floor.NONE : cleared.fromPeers().getOrDefault(group.value(), Floor.NONE);
-        return clearedByPeers.getOrDefault(group.value(), floor).term();
+        Floor floor = cleared == null ? Floor.NONE : cleared.floors().getOrDefault(group.value(), Floor.NONE);
+        return clearedByPeers.getOrDefault(group.value(), floor).orHigher(floor).term();
     }
 
     /** Says that the map has changed, or that the lease is missed. Cheap, and never blocks for long. */
@@ -248,9 +245,10 @@ public final class WitnessProtocol {
         check.ask(goneForGood, verdict -> {
             switch (verdict) {
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
-                case RollbackCheck.Cleared(var promised, var floors) when !isKnownOld -> clear(promised, floors, 0);
-                case RollbackCheck.Cleared(var promised, var _)
-                when !promised.isEmpty() && !isTrustedByOperator ->
+                case RollbackCheck.Provisional _ -> node.schedule(Duration.ZERO, () -> run(check));
+                case RollbackCheck.Cleared(var promised, var _) when !isKnownOld -> clear(promised, 0);
+                case RollbackCheck.Cleared(var promised, var byRestoredDisks)
+                when !promised.isEmpty() && !byRestoredDisks && !isTrustedByOperator ->
                     node.retire("its disk is an old copy. This machine remembers more");
                 case RollbackCheck.Cleared _ -> awaitOperator(List.of(node.self()), () -> run(check));
                 case RollbackCheck.Undecided(var silent, var byPeers) -> {
@@ -267,20 +265,20 @@ public final class WitnessProtocol {
     private void awaitOperator(List<NodeId> silent, Runnable meanwhile) {
         if (isTrustedByOperator) {
             boot.forget();
-            service.trustOwnDisk();
+            service.trustOwnDisk(isKnownOld);
             reporter.abandonWitnesses();
-            clear(List.of(), Map.of(), 0);
+            clear(List.of(), 0);
         } else {
             waitAfterRestart = new WitnessWait(true, silent);
             node.schedule(RETRY_INTERVAL, meanwhile);
         }
     }
 
-    private void clear(List<Progress> promised, Map<Integer, Floor> fromPeers, long fromRound) {
-        var held = new HashMap<Integer, LogPosition>();
-        fromPeers.forEach((group, floor) -> held.put(group, floor.log()));
-        promised.forEach(each -> held.merge(each.getGroup(), LogPosition.heldBy(each), LogPosition::orLater));
+    private void clear(List<Progress> promised, long fromRound) {
+        var floors = new HashMap<Integer, Floor>();
+        promised.forEach(each -> floors.merge(
+                each.getGroup(), new Floor(LogPosition.heldBy(each), each.getDoubtfulTerm()), Floor::orHigher));
         reporter.start(promised);
-        clearance = new Clearance(held, fromPeers, fromRound);
+        clearance = new Clearance(floors, fromRound);
     }
 }

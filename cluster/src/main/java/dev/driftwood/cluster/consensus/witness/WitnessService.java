@@ -36,6 +36,7 @@ public final class WitnessService {
     private final BootRecord boot;
     private final Map<String, Subject> subjects = new ConcurrentHashMap<>();
     private volatile boolean isOldCopy;
+    private volatile boolean wasRestored;
 
     WitnessService(WitnessEnvironment node, PeerProgressCache peers, BootRecord boot, Ledger ledger) {
         this.node = node;
@@ -49,7 +50,8 @@ public final class WitnessService {
         return isOldCopy;
     }
 
-    void trustOwnDisk() {
+    void trustOwnDisk(boolean isKnownOld) {
+        wasRestored = isKnownOld;
         isOldCopy = false;
     }
 
@@ -100,6 +102,7 @@ public final class WitnessService {
         return seen.toBuilder()
                 .setCounter(Math.max(seen.getCounter(), witnessed.getCounter()))
                 .setGeneration(witnessed.getGeneration())
+                .setWasRestored(wasRestored)
                 .setNode(node.self().toString())
                 .setEpoch(node.map().epoch())
                 .addAllPromised(witnessed.getReplicasList())

@@ -189,7 +189,7 @@ class WitnessProtocolTest {
                 .isFalse();
 
         node.isReachable = Set.of(nodeId(1), nodeId(2), nodeId(3))::contains;
-        node.runFor(A_WHILE);
+        node.runFor(A_WHILE.multipliedBy(2));
         assertThat(rebooted.isCleared(group)).isTrue();
         assertThat(rebooted.isVouchedFor()).isTrue();
         assertThat(rebooted.lastDoubtfulTerm(group)).isEqualTo(3);
@@ -230,6 +230,43 @@ class WitnessProtocolTest {
 
         assertThatThrownBy(() -> node.runFor(A_WHILE)).hasMessageContaining("went back in time");
         assertThat(protocol.isConfirmed(round)).isFalse();
+    }
+
+    @Test
+    void aCopyShutsOutNoOtherUntilItsAnswersWouldClearIt() {
+        List<NodeId> witnesses = startAndChooseWitnesses();
+        node.isReachable = witnesses.subList(0, 9)::contains;
+
+        reboot(List.of());
+        node.runFor(A_WHILE);
+        assertThat(node.generationShown).isZero();
+
+        node.isReachable = _ -> true;
+        node.runFor(A_WHILE);
+        assertThat(node.generationShown).isPositive();
+    }
+
+    @Test
+    void whatPeersSaidInThePlaceOfLostWitnessesOutlastsARestart() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        Set<NodeId> gone = Set.of(nodeId(4), nodeId(5));
+        node.isReachable = Predicate.not(gone::contains);
+        node.peersReplica = acknowledged(9).toBuilder()
+                .setTerm(3)
+                .setLastTerm(2)
+                .addVoters(nodeId(1).toString())
+                .build();
+        reboot(List.of(acknowledged(5))).giveUpOn(gone);
+        node.runFor(A_WHILE);
+
+        WitnessProtocol restarted = restart(List.of(acknowledged(5)));
+        node.runFor(A_WHILE);
+
+        assertThat(restarted.isCleared()).isTrue();
+        assertThat(restarted.lastDoubtfulTerm(GroupId.of(1))).isEqualTo(3);
+        assertThat(restarted.maySupport(GroupId.of(1), new LogPosition(2, 8))).isFalse();
     }
 
     @Test
@@ -441,6 +478,7 @@ class WitnessProtocolTest {
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
         int relayed;
+        long generationShown;
         int roundsSinceTheSnapshot;
 
         final Map<String, byte[]> files = new HashMap<>();
@@ -510,6 +548,7 @@ class WitnessProtocolTest {
         @Override
         public void recall(
                 Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
+            generationShown = Math.max(generationShown, request.getGeneration());
             var reply =
                     Recollection.newBuilder().setNode(memberAt(to).toString()).addOwn(peersReplica);
             answer(to, timeout, reply.build(), onReply);
