@@ -164,7 +164,10 @@ public final class Raft implements AutoCloseable {
     public Progress progressAsPeer() {
         Progress.Builder progress = progress().toBuilder();
         if (hasCaughtUp()) {
-            electorates().stream().flatMap(Set::stream).distinct().forEach(voter -> progress.addVoters(voter.toString()));
+            electorates().stream()
+                    .flatMap(Set::stream)
+                    .distinct()
+                    .forEach(voter -> progress.addVoters(voter.toString()));
         }
         return progress.build();
     }

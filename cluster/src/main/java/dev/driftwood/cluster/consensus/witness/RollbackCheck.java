@@ -227,7 +227,9 @@ final class RollbackCheck {
             var promised = new ArrayList<Progress>();
             answers.values().forEach(answer -> promised.addAll(answer.getPromisedList()));
             if (!excusesNobody(answerers(answers.values()), quorums)) {
-                found.keySet().forEach(group -> promised.add(floorOf(group, answers.values()).asPromise(group)));
+                found.keySet()
+                        .forEach(group ->
+                                promised.add(floorOf(group, answers.values()).asPromise(group)));
             }
             return new Cleared(promised, answers.values().stream().anyMatch(Recollection::getWasRestored));
         }

@@ -160,7 +160,8 @@ public final class WitnessProtocol {
     public boolean maySupport(GroupId group, LogPosition candidate) {
         Clearance cleared = clearance;
         Map<Integer, Floor> floors = cleared != null ? cleared.floors() : clearedByPeers;
-        return !candidate.isBefore(floors.getOrDefault(group.value(), Floor.NONE).log());
+        return !candidate.isBefore(
+                floors.getOrDefault(group.value(), Floor.NONE).log());
     }
 
     /** The last term in which that group's replica may have voted without knowing it, or -1. */
