@@ -23,3 +23,7 @@ The proof and its probes are gone. Each round is noted in a `BootFile` in memory
 ## Cost
 
 One small write to memory for each round, at both ends. The node needs `/dev/shm` or systemd's runtime directory, and otherwise takes every start for a reboot. Such a start costs one more sync here and at each witness. The ledger, the testimony and the envelope have new fields.
+
+## What was tried against it
+
+A second reader traced late testimonies, two copies that start at once, and deaths between the steps of a start. That found the backup that shut out a running node, and the restored disks that retired while others were being trusted. Both are mended above.

@@ -29,3 +29,7 @@ Small puts on four nodes that shared four cores, on a busy host, one run each:
 | 64 | 1,289 a second, 2.6 ms of CPU each | 620 a second, 5.9 ms of CPU each |
 
 After that, a round was sent only to the quickest write quorum, and a busy node was made to leave up to 15 ms between rounds. That was not measured. The figures for writes in the other documents are from before this change. A witness that dies now holds commits up once, for 0.1 s, and an island of two stops at once and not after 4 s.
+
+## What was tried against it
+
+A second reader followed each way in which a vote or an entry comes to count, and found that all wait for a round. By reading, a sole voter can show a reader a write before its round is confirmed.

@@ -19,3 +19,7 @@ A witness joins each testimony with what it has, and a process carries on the pr
 ## Cost
 
 Two more numbers in each promise.
+
+## What was tried against it
+
+A second reader found that what peers had said in the place of lost witnesses was forgotten at the next restart. It is now carried among the promises, as `whatPeersSaidInThePlaceOfLostWitnessesOutlastsARestart` shows.

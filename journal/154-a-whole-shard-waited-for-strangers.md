@@ -23,3 +23,7 @@ A map that is cleared so can declare the absent lost, and lost witnesses used to
 ## Cost
 
 Declaring a node lost no longer ends a rebooted peer's wait for it. In a cluster of three with one node lost, a reboot now needs `trust`. A node that is only partly cleared takes no new replicas, and its health says that it waits.
+
+## What was tried against it
+
+A second reader found that a replica which itself lacks entries still speaks as a peer. That was left, since it matters only once both copies of an entry are gone. Nothing was run.

@@ -21,3 +21,7 @@ The simulator's seed 77007825 had silenced a node in the middle of a change of w
 ## Cost
 
 While one witness is marked, a reboot needs all the others, and could do without one of them before. A node whose only company is two marked witnesses still waits.
+
+## What was tried against it
+
+A second reader checked by reading that a reboot's answers meet every write quorum with a marked member. Nothing was run.

@@ -19,3 +19,7 @@ In the nth era, versions start above n times 10^12. A revival also takes an era 
 ## Cost
 
 Versions jump after a revival. A node still retires whole if both copies of a vote are damaged, or if its disk is an old copy, so restoring two holders of a shard at once still needs `revive`. An invocation that a revival lost still writes again if it is sent again: nothing is left that knows of it.
+
+## What was tried against it
+
+A second reader found that a sole voter in the middle of a change was counted twice, and so taken to have peers. Voters are now counted once. That has no test.
