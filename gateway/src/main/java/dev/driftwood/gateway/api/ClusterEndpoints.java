@@ -85,7 +85,7 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
         } catch (IllegalArgumentException e) {
             throw ErrorCode.NO_SUCH_NODE.because(String.valueOf(e.getMessage()));
         } catch (NotApplied e) {
-            throw ErrorCode.SERVICE_UNAVAILABLE.because("Not all is revived: " + e.getMessage() + ".");
+            throw ErrorCode.OUTCOME_UNKNOWN.because("Some groups may be revived, but not all: " + e.getMessage() + ".");
         }
     }
 
@@ -105,7 +105,8 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                     trusted.add(node.name());
                 }
             } catch (CallFailed e) {
-                throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                boolean changedNothing = trusted.isEmpty() && !e.mayHaveRun();
+                throw (changedNothing ? ErrorCode.SERVICE_UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN).because(
                         "%s does not answer, so those named after it were not asked. Trusted so far: %s."
                                 .formatted(node.name(), trusted));
             }
