@@ -106,8 +106,8 @@ public record ClusterEndpoints(Membership membership, MapCache maps, Groups grou
                 }
             } catch (CallFailed e) {
                 boolean changedNothing = trusted.isEmpty() && !e.mayHaveRun();
-                throw (changedNothing ? ErrorCode.SERVICE_UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN).because(
-                        "%s does not answer, so those named after it were not asked. Trusted so far: %s."
+                throw (changedNothing ? ErrorCode.SERVICE_UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN)
+                        .because("%s does not answer, so those named after it were not asked. Trusted so far: %s."
                                 .formatted(node.name(), trusted));
             }
         }
