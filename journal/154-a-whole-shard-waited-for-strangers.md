@@ -18,7 +18,7 @@ A map that is cleared so can declare the absent lost, and lost witnesses used to
 
 ## Test
 
-`RebootsTest.aShardWithAllItsReplicasServesAfterAPowerCutHoweverManyOthersAreAway`, and `aReplicaThatItsPeersClearKeepsOutOfTheirTermsAndSupportsNoShorterLog` and `aPeerThatWasOnlyDeclaredLostIsStillWaitedFor` in `WitnessProtocolTest`. Each fails with its rule taken out.
+`RebootsTest.aShardWithAllItsReplicasServesAfterAPowerCutHoweverManyOthersAreAway`, and `aReplicaThatItsPeersClearKeepsOutOfTheirTermsAndSupportsNoShorterLog` and `aPeerThatWasOnlyDeclaredLostIsStillWaitedFor` in `WitnessProtocolTest`. Each fails with its rule taken out. The first reproduction was not run again.
 
 ## Cost
 

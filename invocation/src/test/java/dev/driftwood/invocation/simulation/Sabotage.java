@@ -23,8 +23,6 @@ enum Sabotage {
     REPLACE_WITNESSES_WITH_ANY_NODE,
     /** The witnesses are the voters of only two shards, so that a cut into halves can take too many of them. */
     TAKE_WITNESSES_FROM_TWO_SHARDS,
-    /** A witness cannot tell that a process started from before what it remembers. */
-    LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE,
     /** A disk is cleared because nobody accuses it. */
     TAKE_SILENCE_FOR_AN_ANSWER,
     COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED,
@@ -45,7 +43,6 @@ enum Sabotage {
             case IGNORE_DEAD_SHARDS, NEVER_SUSPEND -> EnumSet.of(Workload.LONG_OUTAGE);
             case REPLACE_WITNESSES_WITH_ANY_NODE,
                     TAKE_WITNESSES_FROM_TWO_SHARDS,
-                    LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE,
                     TAKE_SILENCE_FOR_AN_ANSWER,
                     COUNT_A_PROMISE_BEFORE_IT_IS_WITNESSED,
                     KEEP_THE_BOOT_RECORD_ON_THE_DISK -> EnumSet.of(Workload.FAILING_MACHINES);

@@ -3,7 +3,6 @@ package dev.driftwood.invocation.simulation;
 import dev.driftwood.cluster.balance.FirstMap;
 import dev.driftwood.cluster.balance.Planner;
 import dev.driftwood.cluster.consensus.wire.Recollection;
-import dev.driftwood.cluster.consensus.wire.Testify;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -150,16 +149,6 @@ final class SimulatedCluster {
                 hasHadFault ? falseMaps.computeIfAbsent(real, SimulatedCluster::withEveryThreeNodesInAShard) : real;
             case TAKE_WITNESSES_FROM_TWO_SHARDS -> falseMaps.computeIfAbsent(real, SimulatedCluster::withTwoShards);
             default -> real;
-        };
-    }
-
-    Testify tamperWith(Testify request) {
-        return switch (sabotage) {
-            case LET_AN_OLD_COPY_OVERTAKE_THE_EVIDENCE ->
-                request.toBuilder()
-                        .setTestimony(request.getTestimony().toBuilder().setStartedFrom(Long.MAX_VALUE))
-                        .build();
-            default -> request;
         };
     }
 

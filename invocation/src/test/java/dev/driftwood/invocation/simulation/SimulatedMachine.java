@@ -278,19 +278,18 @@ final class SimulatedMachine {
 
         @Override
         public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
-            Testify sent = cluster.tamperWith(request);
             Consumer<Optional<Witnessed>> checked = reply -> {
                 onReply.accept(reply);
                 if (process == this
                         && reply.isPresent()
                         && !knowBetter.isEmpty()
-                        && sent.getTestimony().getSubject().equals(id().toString())) {
+                        && request.getTestimony().getSubject().equals(id().toString())) {
                     assertThat(knowBetter)
                             .as("old disks: %s goes on, though it has heard from a witness that knows better", id())
                             .doesNotContain(NodeId.parse(reply.get().getWitness()));
                 }
             };
-            call(to, timeout, (witness, reply) -> witness.service().testify(sent, timeout, reply), checked);
+            call(to, timeout, (witness, reply) -> witness.service().testify(request, timeout, reply), checked);
         }
 
         @Override

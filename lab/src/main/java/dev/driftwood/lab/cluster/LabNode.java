@@ -180,6 +180,10 @@ public final class LabNode {
     /** SIGKILL, and its machine forgets all that it had in memory. What was written but not synced stays. */
     public void powerOff() {
         kill();
+        forgetBoot();
+    }
+
+    void forgetBoot() {
         Path members = dataDir().resolve("members");
         if (Files.isDirectory(members)) {
             try (var folders = Files.list(members)) {

@@ -227,6 +227,7 @@ public final class LocalCluster implements AutoCloseable {
     public void down() {
         folder.change(() -> {
             Parallel.forEach(processes(), process -> process.terminate(LabNode.STOP_GRACE));
+            nodes().forEach(LabNode::forgetBoot);
             heal();
             LabRecord lab = folder.read();
             new Racks(lab.block()).remove();
@@ -240,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         boolean interrupted = Thread.interrupted();
         if (folder.holdsLab()) {
-            powerOffAll();
+            killAll();
             down();
         }
         if (janitor != null) {
