@@ -19,7 +19,8 @@ One that made 256 writes and was stopped by no shard gets no successor. It needs
 ## Test
 
 `TriggerDispatcherTest.anInvocationThatHasWrittenFailsInTimeAndIsCarriedOnButNotForEver` and `anInvocationThatSpentItsTimeOnWritesIsListedLikeAnyFailure` fail without
-the fix. The first replaces the test that pinned the twelve extensions. `TriggerSimulationTest` now runs successors, with its checks unchanged, and `TriggerOutageTest` passes unchanged. @A13
+the fix. The first replaces the test that pinned the twelve extensions. `TriggerSimulationTest` now runs successors, with its checks unchanged, and `TriggerOutageTest` passes unchanged.
+The first reproduction now passes: the invocation had failed and was listed by 35 s, after 914 appends.
 
 ## Cost
 

@@ -29,6 +29,7 @@ import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -130,6 +131,24 @@ class TriggerDispatcherTest {
         assertThat(report().getBacklogsList()).isEmpty();
         assertThat(versions.values())
                 .allSatisfy(each -> assertThat(each).isSorted().doesNotHaveDuplicates());
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Sixteen half-done invocations stop a trigger in a shard", with = "events that were sent")
+    void norDoInvocationsThatHaveWrittenAndWaitForAShardHoldUpOtherObjects() {
+        IntStream.range(0, QueueCursor.MAX_RUNNING).forEach(key -> write("box/midway" + key, 1));
+        write("box/fine", 1);
+        onSend = (subscription, event) -> {
+            Entry entry = accept(subscription, event);
+            if (event.getObject().equals("box/fine")) {
+                return succeed(entry);
+            }
+            intend(entry.getSequence(), List.of("out/log"));
+            return giveUp(entry);
+        };
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(sent).as("events that were sent").contains("1:box/fine");
     }
 
     @Test
