@@ -14,7 +14,7 @@ A witness joins each testimony with what it has, and a process carries on the pr
 
 ## Test
 
-`aWitnessKeepsTheStrongestPromiseThatItHasHeard`, which fails if the records are not joined, and `aReplicaThatLacksAnEntryOfAnEarlierTermSupportsNobodyWhoLacksItToo`, both in `WitnessProtocolTest`. The first reproduction got 503 where it had read the old value, and then gave up waiting for its last step, on an overloaded host. It has not been run to its end.
+`aWitnessKeepsTheStrongestPromiseThatItHasHeard`, which fails if the records are not joined, and `aReplicaThatLacksAnEntryOfAnEarlierTermSupportsNobodyWhoLacksItToo`, both in `WitnessProtocolTest`. The first reproduction now gets 503 while the leader is down, and then the saved value.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Such a disk must hear from every other address in `cluster.seeds`, even if its m
 
 ## Test
 
-`RebootsTest.aDiskThatNamesNoWitnessesWaitsForEverySeed`, which fails if the seeds are not asked. In the first reproduction the node logs that it waits for the seeds. It has not been run to a clean end: the host was overloaded, and nodes did not start in time.
+`RebootsTest.aDiskThatNamesNoWitnessesWaitsForEverySeed`, which fails if the seeds are not asked. The first reproduction now gets 503 from the backup alone, and the saved value with all three up.
 
 ## Cost
 

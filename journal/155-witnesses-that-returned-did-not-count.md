@@ -16,7 +16,7 @@ An absent witness stays in the set, with a mark. A write quorum may have one mar
 
 `WitnessProtocolTest.witnessesThatWereLongAbsentCountAsSoonAsTheyReturn`, which fails if they are left out as before.
 
-The simulator's seed 77007825 had silenced a node in the middle of a change of witnesses. It passes, as do the 10,000 around it. But the schedules have shifted, and such a change still needs a write quorum of the old witnesses, so that does not show that its cause is gone. The first reproduction was not run again.
+The simulator's seed 77007825 had silenced a node in the middle of a change of witnesses. It passes, as do the 10,000 around it. But the schedules have shifted, and such a change still needs a write quorum of the old witnesses, so that does not show that its cause is gone. The first reproduction now serves within 10 s of the return.
 
 ## Cost
 

@@ -14,7 +14,7 @@ They no longer do.
 
 ## Test
 
-`RebootsTest.theLastCopyCanBeRevivedAfterItsDiskWasTrusted`, which fails without the fix with the same message. The first reproduction was not run again.
+`RebootsTest.theLastCopyCanBeRevivedAfterItsDiskWasTrusted`, which fails without the fix with the same message. The first reproduction's `revive` now gets 200.
 
 ## Cost
 
