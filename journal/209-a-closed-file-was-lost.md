@@ -28,3 +28,4 @@ CPU time and renames that file, the invocation fails as `replay_diverged` and no
 ## What was tried against it
 
 A second reader confirmed by reading that a replay can diverge, as the cost says. It needs a rename or removal of the last closed file, near the limit.
+[Journal 365](365-a-replay-near-the-cpu-limit-diverged.md) fixes that.

@@ -244,6 +244,22 @@ static void fail_after_releasing_another_lock(void) {
   abort();
 }
 
+static void fail_after_removing_a_folder(void) {
+  int file = open("/b/data", O_WRONLY | O_TRUNC);
+  CHECK(write(file, "ha", 2) == 2 && mkdir("/b/work", 0777) == 0 && rmdir("/b/work") == 0);
+  abort();
+}
+
+/* On one machine this would copy what the other wrote. */
+static void copy_a_stale_read(void) {
+  char text[20] = "";
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0 && read(file, text, sizeof text - 1) > 0);
+  put("/b/out", text);
+  CHECK(rmdir("/b/lock") == 0);
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -438,7 +454,7 @@ int main(int argc, char **argv) {
                CASE(relative_folders), CASE(spin_after_closing), CASE(only_touch), CASE(write_after_renaming),
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
                CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_saving_under_a_lock),
-               CASE(fail_after_releasing_another_lock),
+               CASE(fail_after_releasing_another_lock), CASE(fail_after_removing_a_folder), CASE(copy_a_stale_read),
                CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
                CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.membership;
 
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -85,6 +87,23 @@ class DiscoveryTest {
         assertThat(empty)
                 .extracting(node -> node.map().cluster())
                 .containsOnly(old.getFirst().map().cluster());
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Seeds that are all empty found a second cluster", with = "a second cluster was founded")
+    void seedsThatAreAllEmptiedWaitForAMemberWithTheSettingsThatTheyHad() throws IOException {
+        List<Node> old = new ArrayList<>(found());
+        old.add(start(4, 3, 1, 2, 3));
+        awaitMaps(old);
+        old.forEach(Node::close);
+        List<Node> empty = List.of(start(1, 3, 1, 2, 3), start(2, 3, 1, 2, 3), start(3, 3, 1, 2, 3));
+
+        Deadline patience = Deadline.after(PATIENCE);
+        while (!empty.getFirst().map().isFounded() && !patience.hasPassed()) {
+            searchTwice(empty);
+        }
+
+        assertThat(empty.getFirst().map().isFounded()).withFailMessage("a second cluster was founded").isFalse();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.run;
 
+import dev.driftwood.testing.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -124,6 +125,28 @@ class ConcurrentFilesTest {
                 .isInstanceOfSatisfying(
                         Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
         assertThat(textOf("b/data")).isEqualTo("old");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Removing a lock or a folder saves half-written files", with = "half of it was saved")
+    void aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("fail_after_removing_a_folder"))
+                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
+        assertThat(textOf("b/data")).withFailMessage("half of it was saved").isEqualTo("old");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A stale read under a lock can be saved in another file", with = "it saved the older bytes")
+    void whatIsCopiedUnderALockIsCurrentOrElseAConflict() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        if (besideAnotherWriter("copy_a_stale_read") instanceof Failed failed) {
+            assertThat(failed.code()).isEqualTo(Failed.CONFLICT);
+        } else {
+            assertThat(textOf("b/out")).withFailMessage("it saved the older bytes").isEqualTo("another");
+        }
     }
 
     /**

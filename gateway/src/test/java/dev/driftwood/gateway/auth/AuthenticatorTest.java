@@ -1,5 +1,9 @@
 package dev.driftwood.gateway.auth;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.net.URLEncoder;
+import java.util.Base64;
+import dev.driftwood.testing.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -164,6 +168,22 @@ class AuthenticatorTest {
 
         assertRefused(url, ErrorCode.ACCESS_DENIED);
         assertRefusedAt(NOW.plusSeconds(7100), url, ErrorCode.ACCESS_DENIED);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A URL that was signed for too long starts to work later", with = "it works near its end")
+    void soIsOneWithSignatureVersion2() {
+        Instant expires = NOW.plus(Duration.ofDays(365));
+        String signed = "PUT\n\n\n" + expires.getEpochSecond() + "\n/photos/a.jpg";
+        byte[] signature = Hashes.hmac("HmacSHA1", CREDENTIALS.secretKey().getBytes(ISO_8859_1), signed.getBytes(ISO_8859_1));
+        String uri = "/photos/a.jpg?AWSAccessKeyId=AKID&Expires=%d&Signature=%s"
+                .formatted(expires.getEpochSecond(), URLEncoder.encode(Base64.getEncoder().encodeToString(signature), ISO_8859_1));
+        Sent url = Sent.plain("Accept", "*/*").withUri(uri);
+
+        assertRefused(url, ErrorCode.ACCESS_DENIED);
+        assertThat(catchThrowable(() -> url.receive(expires.minusSeconds(60))))
+                .withFailMessage("it works near its end")
+                .isNotNull();
     }
 
     @Test

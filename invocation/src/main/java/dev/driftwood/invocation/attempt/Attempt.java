@@ -328,6 +328,11 @@ public final class Attempt {
         return fallbackReason;
     }
 
+    /** If so, no more guest code runs. It can still save a file that it had closed. */
+    boolean isOutOfCpu() {
+        return journey.cpuNanos() / 1_000_000 >= request.getCode().getLimits().getCpuMillis();
+    }
+
     /** How far it has got with its rendition, if its request has a capture. */
     CaptureProgress capture() {
         return capture;

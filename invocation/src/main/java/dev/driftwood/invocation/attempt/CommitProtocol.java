@@ -42,6 +42,7 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
         History history = attempt.history();
         Intent intent = history.intent(mutation.key()).toBuilder()
                 .setTakesLock(mutation instanceof Effect.Write write && write.takesLock())
+                .setIsOutOfCpu(attempt.isOutOfCpu())
                 .build();
         if (!history.isReplaying()) {
             // An intent has to be settled, so one at a shard that is down would bind the invocation until it returns.

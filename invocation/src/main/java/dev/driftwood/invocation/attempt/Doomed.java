@@ -6,6 +6,7 @@ import dev.driftwood.store.object.StoreException;
 
 /** No other attempt would do better, so the invocation should fail now. */
 final class Doomed extends Exception {
+    private static final String DIVERGED = "replay_diverged";
     private static final String SLOW_ENGINE = "slow_engine";
 
     private final Fault fault;
@@ -19,8 +20,22 @@ final class Doomed extends Exception {
         return fault;
     }
 
+    /**
+     * Where a run is stopped for its CPU time differs from run to run, and so does the file that it then saves. A replay that
+     * parts from its history at such a stop, be it its own or the first run's, has only met that limit.
+     */
+    Fault faultOf(Attempt attempt) {
+        if (!fault.getCode().equals(DIVERGED) || !(attempt.isOutOfCpu() || attempt.history().replaysAStopForCpu())) {
+            return fault;
+        }
+        return attempt.fallbackReason()
+                .map(Doomed::slowEngine)
+                .orElseGet(() -> of(Outcome.Failed.CPU_LIMIT, "one of its attempts used all of its CPU time", true))
+                .fault();
+    }
+
     static Doomed diverged() {
-        return of("replay_diverged", "run again after a failure, the function did not repeat what it had done", false);
+        return of(DIVERGED, "run again after a failure, the function did not repeat what it had done", false);
     }
 
     /** CPU time is the one limit that a replay can pass where the first run did not. */

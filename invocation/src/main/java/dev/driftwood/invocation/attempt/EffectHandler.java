@@ -104,7 +104,7 @@ public record EffectHandler(
                         ? Optional.empty()
                         : commits.finish(attempt, end.get().outcome());
             } catch (Doomed doomed) {
-                return commits.steps().giveUp(attempt, doomed.fault());
+                return commits.steps().giveUp(attempt, doomed.faultOf(attempt));
             } catch (ShardUnavailable unavailable) {
                 commits.steps().block(attempt, unavailable.blocked());
                 return Optional.empty();

@@ -144,8 +144,11 @@ final class History {
 
     /** Moves past an intent that home holds. */
     void advance(Intent intent) throws Doomed {
-        if (isReplaying() && !ahead.removeFirst().equals(intent)) {
-            throw Doomed.diverged();
+        if (isReplaying()) {
+            if (!ahead.getFirst().equals(intent.toBuilder().setIsOutOfCpu(replaysAStopForCpu()).build())) {
+                throw Doomed.diverged();
+            }
+            ahead.removeFirst();
         }
         draft = Intent.newBuilder().setDigest(intent.getDigest());
         step++;
@@ -162,6 +165,11 @@ final class History {
 
     boolean isReplaying() {
         return !ahead.isEmpty();
+    }
+
+    /** Whether the next write to replay is that of an attempt which had used all of its CPU time. */
+    boolean replaysAStopForCpu() {
+        return isReplaying() && ahead.getFirst().getIsOutOfCpu();
     }
 
     /** Whether another attempt could be made to read the same versions as this one. */

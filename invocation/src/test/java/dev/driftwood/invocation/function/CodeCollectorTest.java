@@ -1,5 +1,10 @@
 package dev.driftwood.invocation.function;
 
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.testing.ExpectedToFail;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,6 +131,30 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         collectAfter(CodeCollector.GRACE_FOR_DEPLOYMENTS);
         assertThat(modules()).isEmpty();
         assertThat(catalog.lastKnown().list(FUNCTIONS)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A call that is held up for long can be accepted without its code", with = "its code is gone")
+    void aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode() throws HomeUnreachable {
+        deploy("f", "module");
+        var home = new MemoryHome();
+        Homes calls = home.homes();
+        var _ = new Send(calls, Request.newBuilder().setId("earlier").build(), () -> Duration.ZERO).acceptFirst();
+        var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("module"));
+        var send = new Send(calls, request.build(), () -> Duration.ofNanos(nanos));
+        home.beforeTheNextCommand(() -> {
+            try {
+                delete("f");
+                collectAfter(Duration.ZERO);
+                collectAfter(CodeCollector.GRACE);
+            } catch (HomeUnreachable e) {
+                throw new AssertionError(e);
+            }
+        });
+
+        boolean isAccepted = send.acceptFirst().isPresent();
+
+        assertThat(isAccepted && objects.isEmpty()).withFailMessage("it was accepted, and its code is gone").isFalse();
     }
 
     @Override

@@ -1,0 +1,41 @@
+package dev.driftwood.invocation.home;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
+
+/** One table that is the home of every invocation. */
+public final class MemoryHome implements GroupCalls {
+    private static final Context CONTEXT = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
+
+    private final MemoryTable table = new MemoryTable();
+    private Runnable delay = () -> {};
+
+    public Homes homes() {
+        return new Homes(this);
+    }
+
+    /** This happens while the next command is on its way. */
+    public void beforeTheNextCommand(Runnable event) {
+        delay = event;
+    }
+
+    @Override
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        delay.run();
+        delay = () -> {};
+        return new HomeMachine().apply(command, table, CONTEXT);
+    }
+
+    @Override
+    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+        return new HomeMachine().query(query, table, CONTEXT);
+    }
+}
