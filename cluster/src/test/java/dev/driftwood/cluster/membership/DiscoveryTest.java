@@ -1,10 +1,9 @@
 package dev.driftwood.cluster.membership;
 
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Holding;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
@@ -14,6 +13,7 @@ import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,7 +103,9 @@ class DiscoveryTest {
             searchTwice(empty);
         }
 
-        assertThat(empty.getFirst().map().isFounded()).withFailMessage("a second cluster was founded").isFalse();
+        assertThat(empty.getFirst().map().isFounded())
+                .withFailMessage("a second cluster was founded")
+                .isFalse();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.driftwood.continuation.run;
 
-import dev.driftwood.testing.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.testing.ExpectedToFail;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,7 +133,8 @@ class ConcurrentFilesTest {
         objects.put("b/data", "old".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter("fail_after_removing_a_folder"))
-                .isInstanceOfSatisfying(Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
         assertThat(textOf("b/data")).withFailMessage("half of it was saved").isEqualTo("old");
     }
 
@@ -145,7 +146,9 @@ class ConcurrentFilesTest {
         if (besideAnotherWriter("copy_a_stale_read") instanceof Failed failed) {
             assertThat(failed.code()).isEqualTo(Failed.CONFLICT);
         } else {
-            assertThat(textOf("b/out")).withFailMessage("it saved the older bytes").isEqualTo("another");
+            assertThat(textOf("b/out"))
+                    .withFailMessage("it saved the older bytes")
+                    .isEqualTo("another");
         }
     }
 

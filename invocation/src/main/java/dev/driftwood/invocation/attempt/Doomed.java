@@ -25,7 +25,8 @@ final class Doomed extends Exception {
      * parts from its history at such a stop, be it its own or the first run's, has only met that limit.
      */
     Fault faultOf(Attempt attempt) {
-        if (!fault.getCode().equals(DIVERGED) || !(attempt.isOutOfCpu() || attempt.history().replaysAStopForCpu())) {
+        if (!fault.getCode().equals(DIVERGED)
+                || !(attempt.isOutOfCpu() || attempt.history().replaysAStopForCpu())) {
             return fault;
         }
         return attempt.fallbackReason()

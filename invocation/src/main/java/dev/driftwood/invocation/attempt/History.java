@@ -145,7 +145,10 @@ final class History {
     /** Moves past an intent that home holds. */
     void advance(Intent intent) throws Doomed {
         if (isReplaying()) {
-            if (!ahead.getFirst().equals(intent.toBuilder().setIsOutOfCpu(replaysAStopForCpu()).build())) {
+            if (!ahead.getFirst()
+                    .equals(intent.toBuilder()
+                            .setIsOutOfCpu(replaysAStopForCpu())
+                            .build())) {
                 throw Doomed.diverged();
             }
             ahead.removeFirst();

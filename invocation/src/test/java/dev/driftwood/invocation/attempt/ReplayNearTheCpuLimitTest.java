@@ -40,7 +40,8 @@ import org.junit.jupiter.api.Test;
 class ReplayNearTheCpuLimitTest {
     private static final Duration LIMIT = Duration.ofSeconds(10);
     private static final Duration LESS = LIMIT.minusMillis(1);
-    private static final Step SUCCESS = new Step.Finished(new Outcome.Succeeded("", ""), new Usage(LESS, 0, 0, List.of()));
+    private static final Step SUCCESS =
+            new Step.Finished(new Outcome.Succeeded("", ""), new Usage(LESS, 0, 0, List.of()));
 
     private final Homes homes = new MemoryHome().homes();
 
@@ -59,7 +60,8 @@ class ReplayNearTheCpuLimitTest {
 
     @Test
     void soDoesOneThatIsStoppedWhereTheFirstRunWasNot() throws HomeUnreachable {
-        assertThat(codeOf(replay(saves("test/whole", LESS), saves("test/part", LIMIT)))).isEqualTo("cpu_limit");
+        assertThat(codeOf(replay(saves("test/whole", LESS), saves("test/part", LIMIT))))
+                .isEqualTo("cpu_limit");
     }
 
     @Test
@@ -72,16 +74,20 @@ class ReplayNearTheCpuLimitTest {
 
     @Test
     void runsThatDifferWithinTheLimitHaveDiverged() throws HomeUnreachable {
-        assertThat(codeOf(replay(saves("test/part", LESS), saves("test/whole", LESS)))).isEqualTo("replay_diverged");
+        assertThat(codeOf(replay(saves("test/part", LESS), saves("test/whole", LESS))))
+                .isEqualTo("replay_diverged");
     }
 
     /** The first attempt is lost after its write. The second succeeds if it gets past its own. */
     private Entry replay(Step first, Step second) throws HomeUnreachable {
         Request.Builder request = Request.newBuilder().setId("id");
         request.getCodeBuilder().getLimitsBuilder().setCpuMillis(LIMIT.toMillis());
-        Verdict accepted = new Send(homes, request.build(), () -> Duration.ZERO).acceptFirst().orElseThrow();
+        Verdict accepted = new Send(homes, request.build(), () -> Duration.ZERO)
+                .acceptFirst()
+                .orElseThrow();
         assertThat(run(accepted, first, Step.Abandoned.CANCELLED)).isEmpty();
-        return run(homes.retry(InvocationNumber.of(accepted.getEntry()), 2, 0), second, SUCCESS).orElseThrow();
+        return run(homes.retry(InvocationNumber.of(accepted.getEntry()), 2, 0), second, SUCCESS)
+                .orElseThrow();
     }
 
     private Optional<Entry> run(Verdict granted, Step step, Step afterIt) {

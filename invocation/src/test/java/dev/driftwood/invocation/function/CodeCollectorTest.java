@@ -1,10 +1,5 @@
 package dev.driftwood.invocation.function;
 
-import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.invocation.home.Homes;
-import dev.driftwood.invocation.home.Send;
-import dev.driftwood.invocation.home.MemoryHome;
-import dev.driftwood.testing.ExpectedToFail;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,14 +16,19 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.invocation.function.CodeStore.StoredObject;
 import dev.driftwood.invocation.home.HomeUnreachable;
+import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
+import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,7 +134,9 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
     }
 
     @Test
-    @ExpectedToFail(issue = "A call that is held up for long can be accepted without its code", with = "its code is gone")
+    @ExpectedToFail(
+            issue = "A call that is held up for long can be accepted without its code",
+            with = "its code is gone")
     void aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode() throws HomeUnreachable {
         deploy("f", "module");
         var home = new MemoryHome();
@@ -154,7 +156,9 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
 
         boolean isAccepted = send.acceptFirst().isPresent();
 
-        assertThat(isAccepted && objects.isEmpty()).withFailMessage("it was accepted, and its code is gone").isFalse();
+        assertThat(isAccepted && objects.isEmpty())
+                .withFailMessage("it was accepted, and its code is gone")
+                .isFalse();
     }
 
     @Override
