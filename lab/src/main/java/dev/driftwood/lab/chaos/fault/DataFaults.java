@@ -66,7 +66,7 @@ final class DataFaults {
         scene.impair(holders, () -> {
             stage.kill(c);
             Path copy = b.copyData();
-            letTheCopyAge(scene);
+            scene.hold(6, 8);
             stopWithOrWithoutAReboot(scene, b);
             a.pause();
             restore(b, copy);
@@ -108,7 +108,11 @@ final class DataFaults {
     }
 
     static void letTheCopyAge(Scene scene) {
-        scene.hold(0, scene.random().nextBoolean() ? 0.2 : 8);
+        switch (scene.random().nextInt(4)) {
+            case 0 -> scene.hold(0, 0.2);
+            case 1 -> scene.hold(0.2, 5);
+            default -> scene.hold(5, 8);
+        }
     }
 
     static void stopWithOrWithoutAReboot(Scene scene, LabNode node) {
