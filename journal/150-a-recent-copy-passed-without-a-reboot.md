@@ -1,4 +1,4 @@
-# 150. A recent copy of a disk passed on a machine that had not rebooted
+# A recent copy of a disk passed on a machine that had not rebooted
 
 ## How it showed
 

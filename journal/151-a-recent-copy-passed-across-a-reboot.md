@@ -1,4 +1,4 @@
-# 151. A recent copy of a disk passed across a reboot
+# A recent copy of a disk passed across a reboot
 
 ## How it showed
 

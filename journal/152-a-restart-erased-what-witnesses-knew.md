@@ -1,4 +1,4 @@
-# 152. A restart erased what the witnesses knew
+# A restart erased what the witnesses knew
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 153. A backup from when the cluster had one node passed at any age
+# A backup from when the cluster had one node passed at any age
 
 ## How it showed
 

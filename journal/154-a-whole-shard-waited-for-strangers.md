@@ -1,4 +1,4 @@
-# 154. After a power cut, a shard with all its replicas up waited for other nodes
+# After a power cut, a shard with all its replicas up waited for other nodes
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 155. Witnesses that had returned did not count
+# Witnesses that had returned did not count
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 156. After `trust`, `revive` failed for ever
+# After `trust`, `revive` failed for ever
 
 ## How it showed
 

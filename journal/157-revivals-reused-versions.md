@@ -1,4 +1,4 @@
-# 157. A revival used versions again, and a short log could force one
+# A revival used versions again, and a short log could force one
 
 ## How it showed
 

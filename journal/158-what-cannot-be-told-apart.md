@@ -1,4 +1,4 @@
-# 158. Four histories that cannot be told apart from their opposites
+# Four histories that cannot be told apart from their opposites
 
 ## How it showed
 

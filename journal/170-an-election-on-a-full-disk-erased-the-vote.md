@@ -1,4 +1,4 @@
-# 170. An election on a full disk erased the vote
+# An election on a full disk erased the vote
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 171. A candidate on a full disk never stood again, and other refused writes stopped the node
+# A candidate on a full disk never stood again, and other refused writes stopped the node
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 172. A disk without space was taken for a damaged one
+# A disk without space was taken for a damaged one
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 173. Uploads took the last inode
+# Uploads took the last inode
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 174. A stray file made a node discard its identity
+# A stray file made a node discard its identity
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 175. A lost node's shards were given to a node without room
+# A lost node's shards were given to a node without room
 
 ## How it showed
 

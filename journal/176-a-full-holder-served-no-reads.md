@@ -1,4 +1,4 @@
-# 176. One full disk and one stopped node failed every read
+# One full disk and one stopped node failed every read
 
 ## How it showed
 

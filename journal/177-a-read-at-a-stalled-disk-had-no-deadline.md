@@ -1,4 +1,4 @@
-# 177. A read at a stalled disk had no deadline
+# A read at a stalled disk had no deadline
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 178. A block that was damaged everywhere blocked its shard's repair
+# A block that was damaged everywhere blocked its shard's repair
 
 ## How it showed
 

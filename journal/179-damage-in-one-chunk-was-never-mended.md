@@ -1,4 +1,4 @@
-# 179. Damage in different blocks of one chunk was never mended
+# Damage in different blocks of one chunk was never mended
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 180. Deletes of absent keys used up the reserve
+# Deletes of absent keys used up the reserve
 
 ## How it showed
 

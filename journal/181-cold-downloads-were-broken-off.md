@@ -1,4 +1,4 @@
-# 181. Short downloads from slow disks got 200 and were broken off
+# Short downloads from slow disks got 200 and were broken off
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 190. A spill gave one view the bytes of another
+# A spill gave one view the bytes of another
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 191. A crafted upload could hide a function's edits to a view
+# A crafted upload could hide a function's edits to a view
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 192. An empty write from inside a view was restored at another effect
+# An empty write from inside a view was restored at another effect
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 193. Every fork of an invocation gave its tasks the same random numbers
+# Every fork of an invocation gave its tasks the same random numbers
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 194. Forks that each fit in memory deadlocked
+# Forks that each fit in memory deadlocked
 
 ## How it showed
 

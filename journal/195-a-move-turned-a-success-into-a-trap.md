@@ -1,4 +1,4 @@
-# 195. A move turned a success into a trap
+# A move turned a success into a trap
 
 ## How it showed
 

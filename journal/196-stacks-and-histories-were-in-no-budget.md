@@ -1,4 +1,4 @@
-# 196. Call stacks and histories were in no budget
+# Call stacks and histories were in no budget
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 205. One log entry killed every replica, at every restart
+# One log entry killed every replica, at every restart
 
 ## How it showed
 

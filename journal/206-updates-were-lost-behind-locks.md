@@ -1,4 +1,4 @@
-# 206. Updates were lost behind a lock, and inside a file that was changed in place
+# Updates were lost behind a lock, and inside a file that was changed in place
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 207. A program that never wrote emptied what another client had saved
+# A program that never wrote emptied what another client had saved
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 208. Writes after a rename were dropped
+# Writes after a rename were dropped
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 209. A file whose close had succeeded was lost
+# A file whose close had succeeded was lost
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 210. A failed invocation left a SQLite database locked for ever
+# A failed invocation left a SQLite database locked for ever
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 211. A listing cut keys at a NUL, and so named other objects
+# A listing cut keys at a NUL, and so named other objects
 
 ## How it showed
 

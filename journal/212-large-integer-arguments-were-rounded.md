@@ -1,4 +1,4 @@
-# 212. Large integer arguments were rounded
+# Large integer arguments were rounded
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 220. A confirmed write was left in a deleted bucket
+# A confirmed write was left in a deleted bucket
 
 ## How it showed
 

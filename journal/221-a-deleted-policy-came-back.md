@@ -1,4 +1,4 @@
-# 221. A deleted policy came back
+# A deleted policy came back
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 222. A refused deletion erased a bucket's settings
+# A refused deletion erased a bucket's settings
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 223. A repeated CreateBucket succeeded without being published
+# A repeated CreateBucket succeeded without being published
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 224. A multipart upload could end twice
+# A multipart upload could end twice
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 225. One node's clock swept every multipart upload
+# One node's clock swept every multipart upload
 
 ## How it showed
 

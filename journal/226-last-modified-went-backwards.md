@@ -1,4 +1,4 @@
-# 226. Last-Modified went backwards
+# Last-Modified went backwards
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 235. An invalid module left the native sandbox
+# An invalid module left the native sandbox
 
 ## How it showed
 

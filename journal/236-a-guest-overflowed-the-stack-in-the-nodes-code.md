@@ -1,4 +1,4 @@
-# 236. A function made the stack overflow inside the node's own code
+# A function made the stack overflow inside the node's own code
 
 ## How it showed
 

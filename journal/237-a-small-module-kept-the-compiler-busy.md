@@ -1,4 +1,4 @@
-# 237. A small module could keep the compiler busy for an hour
+# A small module could keep the compiler busy for an hour
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 238. The engines gave different NaNs, so a replay could fail half way
+# The engines gave different NaNs, so a replay could fail half way
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 239. The JVM engine miscompiled a branch to a function's own label, and refused some valid modules
+# The JVM engine miscompiled a branch to a function's own label, and refused some valid modules
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 240. Large modules exhausted the heap, when deployed and when called
+# Large modules exhausted the heap, when deployed and when called
 
 ## How it showed
 

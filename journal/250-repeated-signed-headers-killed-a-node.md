@@ -1,4 +1,4 @@
-# 250. Repeated names in SignedHeaders killed a node
+# Repeated names in SignedHeaders killed a node
 
 ## How it showed
 

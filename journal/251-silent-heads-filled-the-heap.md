@@ -1,4 +1,4 @@
-# 251. Strangers' silent requests filled the heap
+# Strangers' silent requests filled the heap
 
 ## How it showed
 

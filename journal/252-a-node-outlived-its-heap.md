@@ -1,4 +1,4 @@
-# 252. A node that had run out of memory stayed alive and silent
+# A node that had run out of memory stayed alive and silent
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 253. Listings and records that were never read killed a node
+# Listings and records that were never read killed a node
 
 ## How it showed
 

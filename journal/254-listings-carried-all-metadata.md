@@ -1,4 +1,4 @@
-# 254. Four listings of objects with much metadata killed a node
+# Four listings of objects with much metadata killed a node
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 255. One upload form or one presigned URL shut out the owner
+# One upload form or one presigned URL shut out the owner
 
 ## How it showed
 

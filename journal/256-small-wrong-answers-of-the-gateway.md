@@ -1,4 +1,4 @@
-# 256. Small wrong answers of the gateway
+# Small wrong answers of the gateway
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 257. A node with the least memory did not start
+# A node with the least memory did not start
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 265. A JPEG whose tail is zeros got an invented lower part
+# A JPEG whose tail is zeros got an invented lower part
 
 ## How it showed
 

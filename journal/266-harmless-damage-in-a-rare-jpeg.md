@@ -1,4 +1,4 @@
-# 266. Harmless damage was refused in CMYK, RGB and arithmetic JPEGs
+# Harmless damage was refused in CMYK, RGB and arithmetic JPEGs
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 267. A cropped WebP lost its picture, and a narrow one turned green
+# A cropped WebP lost its picture, and a narrow one turned green
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 268. With an edit list, a preview gave a later frame
+# With an edit list, a preview gave a later frame
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 269. Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt
+# Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 270. TIFFs lost their transparency, or were refused for their depth
+# TIFFs lost their transparency, or were refused for their depth
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 271. A garbled TIFF succeeded although its checksum was wrong
+# A garbled TIFF succeeded although its checksum was wrong
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 272. Deep pictures were cut to 8 bits before their curve was applied
+# Deep pictures were cut to 8 bits before their curve was applied
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 273. Adobe RGB that only EXIF names was taken for sRGB
+# Adobe RGB that only EXIF names was taken for sRGB
 
 ## How it showed
 

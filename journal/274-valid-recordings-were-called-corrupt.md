@@ -1,4 +1,4 @@
-# 274. Trimmed, tagged and very short recordings were called corrupt
+# Trimmed, tagged and very short recordings were called corrupt
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 275. An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded
+# An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded
 
 ## How it showed
 

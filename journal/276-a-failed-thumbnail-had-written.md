@@ -1,4 +1,4 @@
-# 276. A failed thumbnail had replaced an output
+# A failed thumbnail had replaced an output
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 310. A failed invocation's folders were deleted after its failure, which did not list that
+# A failed invocation's folders were deleted after its failure, which did not list that
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 311. A look at an older version under a lock still lost an update
+# A look at an older version under a lock still lost an update
 
 ## How it showed
 

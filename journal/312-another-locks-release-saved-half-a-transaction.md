@@ -1,4 +1,4 @@
-# 312. Releasing one lock saved half a transaction that was under another
+# Releasing one lock saved half a transaction that was under another
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 320. After a revival, a confirmed write could be left in a deleted bucket
+# After a revival, a confirmed write could be left in a deleted bucket
 
 ## How it showed
 

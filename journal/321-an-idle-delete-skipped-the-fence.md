@@ -1,4 +1,4 @@
-# 321. On full disks, a delete in a deleted bucket got 204
+# On full disks, a delete in a deleted bucket got 204
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 322. Downloads that kept up were cut
+# Downloads that kept up were cut
 
 ## How it showed
 

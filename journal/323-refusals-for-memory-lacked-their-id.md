@@ -1,4 +1,4 @@
-# 323. Replies for want of memory lacked the id, or the time to retry
+# Replies for want of memory lacked the id, or the time to retry
 
 ## How it showed
 

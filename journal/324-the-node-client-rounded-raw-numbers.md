@@ -1,4 +1,4 @@
-# 324. The Node.js client rounded integers that were given as raw JSON
+# The Node.js client rounded integers that were given as raw JSON
 
 ## How it showed
 

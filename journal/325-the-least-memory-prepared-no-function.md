@@ -1,4 +1,4 @@
-# 325. A node with the least memory could prepare no function
+# A node with the least memory could prepare no function
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 330. A trigger's failure listed only eight writes
+# A trigger's failure listed only eight writes
 
 ## How it showed
 

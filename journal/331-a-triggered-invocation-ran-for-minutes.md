@@ -1,4 +1,4 @@
-# 331. A triggered invocation could run for four minutes
+# A triggered invocation could run for four minutes
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 332. A trigger stopped once 128 events waited
+# A trigger stopped once 128 events waited
 
 ## How it showed
 

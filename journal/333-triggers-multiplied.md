@@ -1,4 +1,4 @@
-# 333. Triggers that write under one another's prefix multiplied
+# Triggers that write under one another's prefix multiplied
 
 ## How it showed
 

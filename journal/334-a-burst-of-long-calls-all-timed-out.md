@@ -1,4 +1,4 @@
-# 334. A burst of long calls of a cheap function all timed out
+# A burst of long calls of a cheap function all timed out
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 335. A flood of calls with deep stacks made no progress
+# A flood of calls with deep stacks made no progress
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 336. A flood of a function with many writes all timed out
+# A flood of a function with many writes all timed out
 
 ## How it showed
 

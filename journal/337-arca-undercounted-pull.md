@@ -1,4 +1,4 @@
-# 337. `bench placement --rows arca` printed a wrong ratio
+# `bench placement --rows arca` printed a wrong ratio
 
 ## How it showed
 

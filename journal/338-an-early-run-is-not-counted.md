@@ -1,4 +1,4 @@
-# 338. A run that kills its node before it is accepted is not counted
+# A run that kills its node before it is accepted is not counted
 
 ## How it showed
 

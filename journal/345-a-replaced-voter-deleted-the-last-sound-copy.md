@@ -1,4 +1,4 @@
-# 345. A replaced voter returned with the last sound copy of a block, and deleted it
+# A replaced voter returned with the last sound copy of a block, and deleted it
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 346. A revival was taken for a fork, and stopped the last copy's node
+# A revival was taken for a fork, and stopped the last copy's node
 
 ## How it showed
 

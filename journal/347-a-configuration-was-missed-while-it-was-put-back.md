@@ -1,4 +1,4 @@
-# 347. A node could stop for a configuration that was just being put back
+# A node could stop for a configuration that was just being put back
 
 ## How it showed
 

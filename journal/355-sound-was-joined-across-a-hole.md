@@ -1,4 +1,4 @@
-# 355. Sound was joined across a hole, and cut frames passed for an ending
+# Sound was joined across a hole, and cut frames passed for an ending
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 356. A newer clang dropped the step that makes a NaN canonical
+# A newer clang dropped the step that makes a NaN canonical
 
 ## How it showed
 

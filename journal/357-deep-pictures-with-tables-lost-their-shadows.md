@@ -1,4 +1,4 @@
-# 357. Deep pictures whose profile is a look-up table lost their shadows
+# Deep pictures whose profile is a look-up table lost their shadows
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 358. Very large frames nest deeper on one engine than on the other
+# Very large frames nest deeper on one engine than on the other
 
 **This is still open.**
 

@@ -1,4 +1,4 @@
-# 365. A replay near the CPU limit failed as `replay_diverged`
+# A replay near the CPU limit failed as `replay_diverged`
 
 ## How it showed
 

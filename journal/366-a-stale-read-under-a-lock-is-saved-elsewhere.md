@@ -1,4 +1,4 @@
-# 366. A stale read under a lock can be saved in another file
+# A stale read under a lock can be saved in another file
 
 ## How it showed
 

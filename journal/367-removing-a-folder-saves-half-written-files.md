@@ -1,4 +1,4 @@
-# 367. Removing a lock or a folder saves half-written files
+# Removing a lock or a folder saves half-written files
 
 ## How it showed
 

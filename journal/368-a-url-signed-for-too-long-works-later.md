@@ -1,4 +1,4 @@
-# 368. A URL that was signed for too long starts to work later
+# A URL that was signed for too long starts to work later
 
 ## How it showed
 

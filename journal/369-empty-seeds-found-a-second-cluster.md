@@ -1,4 +1,4 @@
-# 369. Seeds that are all empty found a second cluster
+# Seeds that are all empty found a second cluster
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 370. A call that is held up for long can be accepted without its code
+# A call that is held up for long can be accepted without its code
 
 ## How it showed
 

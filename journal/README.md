@@ -160,4 +160,152 @@ If you read only five, read [the starting design](00-the-starting-design.md), [w
 | [75](75-an-hour-of-deploying-and-calling.md) | Does a node level off under an hour of deployments and calls? | Within 6%. Memory was still rising slowly |
 | [65](65-one-format-version.md) | How can a format not change unnoticed? | One number for all of them, and a fingerprint of the compiled classes |
 
-There is no entry 34. It was merged into 32.
+## Bugs
+
+From 133 on, each entry is one bug: how it showed, its cause, its fix, its test and its cost. The [README](../README.md#known-issues) says which are open.
+
+### Saved data: consensus, old disks and full disks
+
+| | The bug |
+|---|---|
+| [137](137-certs-overwrote-the-key.md) | `certs` overwrote the only `ca.key` |
+| [138](138-a-partial-revival-said-nothing-changed.md) | A revival that was partly done said that nothing had changed |
+| [140](140-a-cut-tail-forgot-a-move.md) | A replica whose tail was cut forgot a finished move |
+| [141](141-a-late-append-forgot-a-move.md) | A late copy of an append made a replica forget a move |
+| [142](142-a-late-append-lowered-a-promise.md) | A late append lowered what a replica told its witnesses |
+| [143](143-a-late-snapshot-lowered-a-promise.md) | A late snapshot could set a discarded replica's promise too low |
+| [144](144-a-promotion-deadlocked.md) | A restarted newcomer deadlocked as it was promoted |
+| [145](145-a-newcomer-with-a-later-term.md) | A newcomer that remembered a later term never joined |
+| [146](146-a-change-of-members-never-ended.md) | A change of members whose newcomer took nothing never ended |
+| [147](147-a-fork-went-unnoticed.md) | Replicas that had forked went unnoticed |
+| [150](150-a-recent-copy-passed-without-a-reboot.md) | A recent copy of a disk passed on a machine that had not rebooted |
+| [151](151-a-recent-copy-passed-across-a-reboot.md) | A recent copy of a disk passed across a reboot |
+| [152](152-a-restart-erased-what-witnesses-knew.md) | A restart erased what the witnesses knew |
+| [153](153-a-backup-of-a-cluster-of-one.md) | A backup from when the cluster had one node passed at any age |
+| [154](154-a-whole-shard-waited-for-strangers.md) | After a power cut, a shard with all its replicas up waited for other nodes |
+| [155](155-witnesses-that-returned-did-not-count.md) | Witnesses that had returned did not count |
+| [156](156-trust-blocked-revive.md) | After `trust`, `revive` failed for ever |
+| [157](157-revivals-reused-versions.md) | A revival used versions again, and a short log could force one |
+| [158](158-what-cannot-be-told-apart.md) | Four histories that cannot be told apart from their opposites |
+| [170](170-an-election-on-a-full-disk-erased-the-vote.md) | An election on a full disk erased the vote |
+| [171](171-a-candidate-on-a-full-disk-never-stood-again.md) | A candidate on a full disk never stood again, and other refused writes stopped the node |
+| [172](172-no-space-was-taken-for-damage.md) | A disk without space was taken for a damaged one |
+| [173](173-uploads-took-the-last-inode.md) | Uploads took the last inode |
+| [174](174-a-stray-file-discarded-an-identity.md) | A stray file made a node discard its identity |
+| [175](175-shards-were-given-to-a-node-without-room.md) | A lost node's shards were given to a node without room |
+| [176](176-a-full-holder-served-no-reads.md) | One full disk and one stopped node failed every read |
+| [177](177-a-read-at-a-stalled-disk-had-no-deadline.md) | A read at a stalled disk had no deadline |
+| [178](178-a-block-damaged-everywhere-blocked-repair.md) | A block that was damaged everywhere blocked its shard's repair |
+| [179](179-damage-in-one-chunk-was-never-mended.md) | Damage in different blocks of one chunk was never mended |
+| [180](180-deletes-of-absent-keys-used-up-the-reserve.md) | Deletes of absent keys used up the reserve |
+| [181](181-cold-downloads-were-broken-off.md) | Short downloads from slow disks got 200 and were broken off |
+| [345](345-a-replaced-voter-deleted-the-last-sound-copy.md) | A replaced voter returned with the last sound copy of a block, and deleted it |
+| [346](346-a-revival-was-taken-for-a-fork.md) | A revival was taken for a fork, and stopped the last copy's node |
+| [347](347-a-configuration-was-missed-while-it-was-put-back.md) | A node could stop for a configuration that was just being put back |
+
+### Continuations, files and the sandbox
+
+| | The bug |
+|---|---|
+| [190](190-a-spill-swapped-two-views.md) | A spill gave one view the bytes of another |
+| [191](191-an-upload-could-hide-edits.md) | A crafted upload could hide a function's edits to a view |
+| [192](192-an-empty-write-was-restored-elsewhere.md) | An empty write from inside a view was restored at another effect |
+| [193](193-forks-repeated-random-numbers.md) | Every fork of an invocation gave its tasks the same random numbers |
+| [194](194-forks-deadlocked-on-memory.md) | Forks that each fit in memory deadlocked |
+| [195](195-a-move-turned-a-success-into-a-trap.md) | A move turned a success into a trap |
+| [196](196-stacks-and-histories-were-in-no-budget.md) | Call stacks and histories were in no budget |
+| [205](205-one-entry-killed-every-replica.md) | One log entry killed every replica, at every restart |
+| [206](206-updates-were-lost-behind-locks.md) | Updates were lost behind a lock, and inside a file that was changed in place |
+| [207](207-a-program-emptied-a-file-that-it-never-wrote.md) | A program that never wrote emptied what another client had saved |
+| [208](208-writes-after-a-rename-were-dropped.md) | Writes after a rename were dropped |
+| [209](209-a-closed-file-was-lost.md) | A file whose close had succeeded was lost |
+| [210](210-a-failed-invocation-kept-its-lock.md) | A failed invocation left a SQLite database locked for ever |
+| [211](211-a-listing-cut-keys-at-a-nul.md) | A listing cut keys at a NUL, and so named other objects |
+| [212](212-large-integer-arguments-were-rounded.md) | Large integer arguments were rounded |
+| [235](235-an-invalid-module-left-its-sandbox.md) | An invalid module left the native sandbox |
+| [236](236-a-guest-overflowed-the-stack-in-the-nodes-code.md) | A function made the stack overflow inside the node's own code |
+| [237](237-a-small-module-kept-the-compiler-busy.md) | A small module could keep the compiler busy for an hour |
+| [238](238-the-engines-gave-different-nans.md) | The engines gave different NaNs, so a replay could fail half way |
+| [239](239-a-branch-to-the-functions-label.md) | The JVM engine miscompiled a branch to a function's own label, and refused some valid modules |
+| [240](240-large-modules-exhausted-the-heap.md) | Large modules exhausted the heap, when deployed and when called |
+| [310](310-a-lock-was-deleted-after-its-failure.md) | A failed invocation's folders were deleted after its failure, which did not list that |
+| [311](311-a-stale-look-under-a-lock-lost-an-update.md) | A look at an older version under a lock still lost an update |
+| [312](312-another-locks-release-saved-half-a-transaction.md) | Releasing one lock saved half a transaction that was under another |
+| [356](356-a-newer-clang-dropped-the-canonical-nan.md) | A newer clang dropped the step that makes a NaN canonical |
+| [358](358-large-frames-nest-deeper-on-one-engine.md) | Very large frames nest deeper on one engine than on the other |
+
+### Buckets, the gateway and the clients
+
+| | The bug |
+|---|---|
+| [133](133-a-resend-was-another-request.md) | A client called a resend "refused" although it had run |
+| [134](134-two-ids-became-one.md) | The Java client turned two ids into one |
+| [135](135-the-command-line-mangled-names.md) | Without a UTF-8 locale the command line mangled names |
+| [136](136-commands-succeeded-without-their-bytes.md) | `put` saved nothing of some files, and output that was lost counted as success |
+| [220](220-a-write-left-in-a-deleted-bucket.md) | A confirmed write was left in a deleted bucket |
+| [221](221-a-deleted-policy-came-back.md) | A deleted policy came back |
+| [222](222-a-refused-deletion-erased-settings.md) | A refused deletion erased a bucket's settings |
+| [223](223-a-repeated-creation-was-not-published.md) | A repeated CreateBucket succeeded without being published |
+| [224](224-a-multipart-upload-ended-twice.md) | A multipart upload could end twice |
+| [225](225-one-clock-swept-every-upload.md) | One node's clock swept every multipart upload |
+| [226](226-last-modified-went-backwards.md) | Last-Modified went backwards |
+| [250](250-repeated-signed-headers-killed-a-node.md) | Repeated names in SignedHeaders killed a node |
+| [251](251-silent-heads-filled-the-heap.md) | Strangers' silent requests filled the heap |
+| [252](252-a-node-outlived-its-heap.md) | A node that had run out of memory stayed alive and silent |
+| [253](253-unread-replies-filled-the-heap.md) | Listings and records that were never read killed a node |
+| [254](254-listings-carried-all-metadata.md) | Four listings of objects with much metadata killed a node |
+| [255](255-one-form-shut-out-the-owner.md) | One upload form or one presigned URL shut out the owner |
+| [256](256-small-wrong-answers-of-the-gateway.md) | Small wrong answers of the gateway |
+| [257](257-the-least-memory-did-not-start.md) | A node with the least memory did not start |
+| [320](320-a-revival-let-a-write-into-a-deleted-bucket.md) | After a revival, a confirmed write could be left in a deleted bucket |
+| [321](321-an-idle-delete-skipped-the-fence.md) | On full disks, a delete in a deleted bucket got 204 |
+| [322](322-downloads-that-kept-up-were-cut.md) | Downloads that kept up were cut |
+| [323](323-refusals-for-memory-lacked-their-id.md) | Replies for want of memory lacked the id, or the time to retry |
+| [324](324-the-node-client-rounded-raw-numbers.md) | The Node.js client rounded integers that were given as raw JSON |
+| [325](325-the-least-memory-prepared-no-function.md) | A node with the least memory could prepare no function |
+
+### Invocations, triggers and admission
+
+| | The bug |
+|---|---|
+| [330](330-a-failure-listed-eight-writes.md) | A trigger's failure listed only eight writes |
+| [331](331-a-triggered-invocation-ran-for-minutes.md) | A triggered invocation could run for four minutes |
+| [332](332-a-trigger-stopped-at-128-waiting-events.md) | A trigger stopped once 128 events waited |
+| [333](333-triggers-multiplied.md) | Triggers that write under one another's prefix multiplied |
+| [334](334-a-burst-of-long-calls-all-timed-out.md) | A burst of long calls of a cheap function all timed out |
+| [335](335-deep-stacks-starved-one-another.md) | A flood of calls with deep stacks made no progress |
+| [336](336-a-flood-of-many-writes-all-timed-out.md) | A flood of a function with many writes all timed out |
+| [337](337-arca-undercounted-pull.md) | `bench placement --rows arca` printed a wrong ratio |
+| [338](338-an-early-run-is-not-counted.md) | A run that kills its node before it is accepted is not counted |
+
+### Media
+
+| | The bug |
+|---|---|
+| [265](265-a-jpeg-whose-tail-is-zeros.md) | A JPEG whose tail is zeros got an invented lower part |
+| [266](266-harmless-damage-in-a-rare-jpeg.md) | Harmless damage was refused in CMYK, RGB and arithmetic JPEGs |
+| [267](267-a-cropped-webp-lost-its-picture.md) | A cropped WebP lost its picture, and a narrow one turned green |
+| [268](268-an-edit-list-gave-a-later-frame.md) | With an edit list, a preview gave a later frame |
+| [269](269-valid-clips-were-called-corrupt.md) | Open groups of H.264, and clips that were trimmed into Matroska, were called corrupt |
+| [270](270-tiffs-lost-their-transparency.md) | TIFFs lost their transparency, or were refused for their depth |
+| [271](271-a-garbled-tiff-passed-its-checksum.md) | A garbled TIFF succeeded although its checksum was wrong |
+| [272](272-deep-pictures-lost-their-shadows.md) | Deep pictures were cut to 8 bits before their curve was applied |
+| [273](273-adobe-rgb-in-exif-was-taken-for-srgb.md) | Adobe RGB that only EXIF names was taken for sRGB |
+| [274](274-valid-recordings-were-called-corrupt.md) | Trimmed, tagged and very short recordings were called corrupt |
+| [275](275-an-ogg-excerpt-was-misplaced-or-cut-short.md) | An excerpt of Ogg FLAC started early, and a cut-off Ogg succeeded |
+| [276](276-a-failed-thumbnail-had-written.md) | A failed thumbnail had replaced an output |
+| [355](355-sound-was-joined-across-a-hole.md) | Sound was joined across a hole, and cut frames passed for an ending |
+| [357](357-deep-pictures-with-tables-lost-their-shadows.md) | Deep pictures whose profile is a look-up table lost their shadows |
+
+### Other bugs
+
+| | The bug |
+|---|---|
+| [365](365-a-replay-near-the-cpu-limit-diverged.md) | A replay near the CPU limit failed as `replay_diverged` |
+| [366](366-a-stale-read-under-a-lock-is-saved-elsewhere.md) | A stale read under a lock can be saved in another file |
+| [367](367-removing-a-folder-saves-half-written-files.md) | Removing a lock or a folder saves half-written files |
+| [368](368-a-url-signed-for-too-long-works-later.md) | A URL that was signed for too long starts to work later |
+| [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that are all empty found a second cluster |
+| [370](370-a-call-is-accepted-without-its-code.md) | A call that is held up for long can be accepted without its code |
+
+There is no entry 34. It was merged into 32. Other numbers were never used.
