@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.transport;
 
+import io.netty.channel.ChannelOption;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -88,6 +89,8 @@ final class CallingConnection extends Connection {
         this.ticker = ticker;
         this.lag = lag;
         this.flaps = flaps;
+        // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
+        trySet(ChannelOption.SO_LINGER, 0);
     }
 
     boolean isOpen() {

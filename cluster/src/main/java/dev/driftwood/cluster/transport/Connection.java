@@ -51,11 +51,15 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
     /** A connection serves one lane, which the end that listened learns only from the first request. */
     final void markAs(Lane lane) {
         if (!marked.getAndSet(true)) {
-            try {
-                channel.config().setOption(ChannelOption.IP_TOS, lane.trafficClass());
-            } catch (ChannelException closed) {
-                log.debug("Cannot mark {}", channel, closed);
-            }
+            trySet(ChannelOption.IP_TOS, lane.trafficClass());
+        }
+    }
+
+    final void trySet(ChannelOption<Integer> option, int value) {
+        try {
+            channel.config().setOption(option, value);
+        } catch (ChannelException closed) {
+            log.debug("Cannot set {} on {}", option, channel, closed);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.transport;
 
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,9 +20,26 @@ final class Relay implements AutoCloseable {
     private volatile int generation;
     private volatile boolean cut;
     private volatile Duration perBuffer = Duration.ZERO;
+    private volatile CompletableFuture<?> flowing = CompletableFuture.completedFuture(null);
+    private final CountDownLatch diallerEnded = new CountDownLatch(1);
 
     Relay(Address target) throws IOException {
         Thread.startVirtualThread(() -> accept(target));
+    }
+
+    /** Takes so little at a time from new connections that, during a stall, the rest stays in their diallers' sockets. */
+    void narrow() throws IOException {
+        listener.setReceiveBufferSize(2048);
+    }
+
+    void stall() {
+        flowing = new CompletableFuture<>();
+    }
+
+    /** Ends the stall, and passes on whatever still comes until a dialler's connection ends. */
+    void drain() throws InterruptedException {
+        flowing.complete(null);
+        diallerEnded.await();
     }
 
     Address address() {
@@ -62,7 +81,10 @@ final class Relay implements AutoCloseable {
                 var far = new Socket(target.host(), target.port());
                 sockets.addAll(List.of(near, far));
                 int born = generation;
-                Thread.startVirtualThread(() -> pump(near, far, born, overheard));
+                Thread.startVirtualThread(() -> {
+                    pump(near, far, born, overheard);
+                    diallerEnded.countDown();
+                });
                 Thread.startVirtualThread(() -> pump(far, near, born, OutputStream.nullOutputStream()));
             }
         } catch (IOException _) {
@@ -74,6 +96,7 @@ final class Relay implements AutoCloseable {
         var buffer = new byte[8192];
         try {
             for (int read; (read = from.getInputStream().read(buffer)) > 0 && !cut && born == generation; ) {
+                flowing.join();
                 tap.write(buffer, 0, read);
                 to.getOutputStream().write(buffer, 0, read);
                 Thread.sleep(perBuffer);

@@ -281,6 +281,23 @@ class TransportTest {
         }
     }
 
+    @Test
+    void aRequestThatASilentLinkHasNotTakenIsNotDeliveredLongAfterItsCallHasFailed() throws Exception {
+        try (var link = new Relay(server.address())) {
+            link.narrow();
+            directory.put(server.self(), link.address());
+            client.call(server.self(), BULK_ECHO, HELLO, soon());
+            link.stall();
+            var request = new Parcel<>(HELLO, ByteBuffer.allocate(24 * 1024));
+            assertThatThrownBy(() -> client.callParcel(server.self(), BULK_ECHO, request, Deadline.after(Duration.ofDays(1))))
+                    .isInstanceOf(CallFailed.NoReply.class);
+
+            link.drain();
+
+            assertThat(link.overheard().length).isLessThan(request.attachment().capacity());
+        }
+    }
+
     private double dialledByServer() {
         return serverMeters.get("driftwood.transport.connections").gauge().value();
     }
