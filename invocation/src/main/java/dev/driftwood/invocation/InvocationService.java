@@ -1,5 +1,6 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
@@ -131,7 +132,7 @@ public final class InvocationService implements AutoCloseable {
         var slowStart = new SlowStart(settings.cores(), System::nanoTime);
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
-        var homes = new Homes(cluster.groups(), settings.retention());
+        var homes = new Homes(cluster.groups(), settings.retention(), key -> cluster.maps().current().shardFor(key));
         breaker = new ShardCircuitBreaker(
                 new MappedShards(cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
                 Thread::startVirtualThread,
@@ -219,7 +220,7 @@ public final class InvocationService implements AutoCloseable {
                 cluster.groups(),
                 transport,
                 new Recovery.Surroundings(
-                        homes, closing, breaker, host, announce, Thread::startVirtualThread, System::nanoTime));
+                        homes, closing, breaker, host, new RetryPace(settings.cores(), System::nanoTime), announce, Thread::startVirtualThread, System::nanoTime));
 
         cluster.groups().register(new HomeMachine());
         shipping.deliverTo(host);

@@ -146,10 +146,13 @@ public final class Invocations {
         }
         long arrivedAtNanos = System.nanoTime();
         Optional<Code> code;
+        var unresolved = new InvocationReply.Refused(
+                Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first");
         try {
             code = request.rendition().map(RenditionOrder::getCode).or(() -> functions.resolve(request.function()));
         } catch (StoreException e) {
-            return new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
+            code = Optional.empty();
+            unresolved = new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
         }
         Optional<Budget.Lease> lease = memory.tryTake(
                 WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length());
@@ -159,7 +162,7 @@ public final class Invocations {
         try (var _ = lease.get()) {
             return code.isPresent()
                     ? send(describe(request, origin, code.get()), arrivedAtNanos, wait)
-                    : joinEarlierSend(request);
+                    : joinEarlierSend(request).orElse(unresolved);
         } catch (HomeUnreachable e) {
             var _ = breaker.probe(home);
             String why = String.valueOf(e.getMessage());
@@ -174,14 +177,12 @@ public final class Invocations {
         return homes.find(id).map(InvocationRecord::of);
     }
 
-    /** A function may have been deleted since this id was accepted, and a resend must still get its answer. */
-    private InvocationReply joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
+    /** Its function may have been deleted, or the catalog be out of reach, and a resend must still get its answer. */
+    private Optional<InvocationReply> joinEarlierSend(InvocationRequest request) throws HomeUnreachable {
         var digest = Digests.ofRequest(request.function(), request.arguments());
         return homes.find(request.id())
                 .filter(entry -> entry.getRequestDigest().equals(digest))
-                .<InvocationReply>map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)))
-                .orElseGet(() -> new InvocationReply.Refused(
-                        Reason.UNKNOWN_FUNCTION, "no function is named '" + request.function() + "'; deploy it first"));
+                .map(entry -> new InvocationReply.Accepted(InvocationRecord.of(entry)));
     }
 
     private InvocationReply send(Request request, long arrivedAtNanos, Duration wait) throws HomeUnreachable {

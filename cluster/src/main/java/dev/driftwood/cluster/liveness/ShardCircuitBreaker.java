@@ -30,7 +30,7 @@ public final class ShardCircuitBreaker {
     /** Longer than an election, so a shard that is silent for this long is taken to have no majority. */
     public static final Duration OUTAGE = Duration.ofSeconds(5);
 
-    /** If most of its holders look down as well, a shorter silence is enough to turn new work away. */
+    /** If most of its holders look down, or a call has waited that long in vain, a shorter silence is enough to turn new work away. */
     private static final Duration CORROBORATED_SILENCE = Duration.ofSeconds(1);
 
     private static final Duration ANSWER_LIFE = Duration.ofSeconds(1);
@@ -92,7 +92,18 @@ public final class ShardCircuitBreaker {
         boolean looksDown = shards.looksDown(shard);
         Circuit circuit = looksDown ? circuitOf(key) : circuits.get(shard);
         return circuit != null
-                && (circuit.status() == Status.DOWN || (looksDown && circuit.isSilentFor(CORROBORATED_SILENCE)));
+                && (circuit.status() == Status.DOWN
+                        || ((looksDown || circuit.hasKeptACallWaiting) && circuit.isSilentFor(CORROBORATED_SILENCE)));
+    }
+
+    /** Call it before a call to the key's shard, and run what it returns if the shard did not answer that call. */
+    public Runnable watchCall(KeyHash key) {
+        long beganAt = nanoTime.getAsLong();
+        return () -> {
+            if (probe(key) != Status.STARVED && nanoTime.getAsLong() - beganAt >= OUTAGE.toNanos()) {
+                circuitOf(key).hasKeptACallWaiting = true;
+            }
+        };
     }
 
     /** Whether it is worth asking the key's shard how accepted work has ended. A starved shard still answers that. */
@@ -159,6 +170,7 @@ public final class ShardCircuitBreaker {
         private final ShardId shard;
         private final KeyHash key;
         private final long silentSince = nanoTime.getAsLong();
+        private volatile boolean hasKeptACallWaiting;
         private boolean isProbing;
         private boolean hasFailed;
         private boolean hasAnswered;

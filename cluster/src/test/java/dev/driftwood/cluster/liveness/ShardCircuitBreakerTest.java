@@ -63,6 +63,19 @@ class ShardCircuitBreakerTest {
     }
 
     @Test
+    void aCallThatHasWaitedOutAnOutageOpensItSoonerAndOneThatFailedAtOnceDoesNot() {
+        Runnable slowCallFailed = breaker.watchCall(KEY);
+        now += ShardCircuitBreaker.OUTAGE.toNanos();
+        breaker.watchCall(KEY).run();
+        now += Duration.ofSeconds(1).toNanos();
+        assertThat(breaker.isOpen(KEY)).isFalse();
+
+        slowCallFailed.run();
+
+        assertThat(breaker.isOpen(KEY)).isTrue();
+    }
+
+    @Test
     void suspicionOfItsHoldersOpensItSoonerButNotWithoutAProbe() {
         holdersLookDown = true;
         assertThat(breaker.isOpen(KEY)).isFalse();

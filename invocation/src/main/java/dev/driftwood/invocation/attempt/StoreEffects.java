@@ -140,10 +140,11 @@ public final class StoreEffects {
 
     /** Makes a call to the object's shard, and tells the circuit breaker if the shard does not answer. */
     private <T> T watched(ObjectName name, boolean isWrite, Supplier<T> call) {
+        Runnable ifUnanswered = breaker.watchCall(name.hash());
         try {
             return call.get();
         } catch (StoreException.Unavailable | StoreException.OutcomeUnknown e) {
-            var _ = breaker.probe(name.hash());
+            ifUnanswered.run();
             requireAvailable(name, isWrite);
             throw e;
         }

@@ -52,10 +52,6 @@ class Entries {
         return get(COUNTERS, Counters.parser()).orElse(Counters.getDefaultInstance());
     }
 
-    static long stampOf(Request request) {
-        return Math.max(request.getTimeMillis(), request.getRaisedStamp());
-    }
-
     Optional<Entry> named(String id) {
         return view.get(nameKey(id))
                 .flatMap(number -> numbered(number.asReadOnlyByteBuffer().getLong()));
@@ -232,7 +228,7 @@ class Entries {
         /** Drops ended entries from the oldest on, for as long as they are expired. Returns whether more may be. */
         boolean dropOldest(Predicate<Entry> expired, int atMost) {
             Counters counters = counters();
-            long leastStamp = counters.getLeastStamp();
+            long leastPeriod = counters.getLeastPeriod();
             int dropped = 0;
             boolean mayDropMore = true;
             while (mayDropMore && counters.getOldest() + dropped < counters.getMark()) {
@@ -242,7 +238,8 @@ class Entries {
                     if (!expired.test(entry.get())) {
                         break;
                     }
-                    leastStamp = Math.max(leastStamp, stampOf(entry.get().getRequest()) + 1);
+                    long owedUntil = Math.max(entry.get().getEndedInPeriod(), counters.getPeriod() - Retention.SPARE_PERIODS);
+                    leastPeriod = Math.max(leastPeriod, owedUntil + 1);
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
                 } else {
@@ -252,7 +249,7 @@ class Entries {
                 dropped++;
                 mayDropMore = dropped < atMost && !table.isEntryFull();
             }
-            save(counters.toBuilder().setOldest(counters.getOldest() + dropped).setLeastStamp(leastStamp));
+            save(counters.toBuilder().setOldest(counters.getOldest() + dropped).setLeastPeriod(leastPeriod));
             return !mayDropMore;
         }
 

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import java.util.concurrent.ConcurrentHashMap;
+import dev.driftwood.invocation.wire.Stamp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
@@ -43,12 +45,16 @@ public final class Homes {
 
     private final GroupCalls groups;
     private final Retention retention;
+    private final Function<KeyHash, ShardId> shardOf;
+    private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
 
-    public Homes(GroupCalls groups) {
-        this(groups, Retention.DEFAULT);
+    Homes(GroupCalls groups) {
+        this(groups, Retention.DEFAULT, _ -> new ShardId(1));
     }
 
-    public Homes(GroupCalls groups, Retention retention) {
+    /** @param shardOf may be out of date, which only costs a send a second command */
+    public Homes(GroupCalls groups, Retention retention, Function<KeyHash, ShardId> shardOf) {
+        this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
     }
@@ -101,12 +107,19 @@ public final class Homes {
         return hashes;
     }
 
-    /** Granted if this very send was accepted. The verdict holds the id's entry, unless the send's stamp is too low. */
-    public Verdict accept(Request request, FirstStep first) throws HomeUnreachable {
-        var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first);
+    /** The last that this node has had from the id's home. */
+    Stamp stampFor(String id) {
+        return stamps.getOrDefault(shardOf.apply(InvocationIds.homeOf(id)), Stamp.getDefaultInstance());
+    }
+
+    /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */
+    Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
+        var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
+        KeyHash home = InvocationIds.homeOf(request.getId());
         try {
-            return commit(
-                    InvocationIds.homeOf(request.getId()), Command.newBuilder().setAccept(accept));
+            Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
+            stamps.put(shardOf.apply(home), verdict.getStamp());
+            return verdict;
         } catch (HomeUnreachable e) {
             if (e.mayApply() || !e.isForLackOfRoom()) {
                 throw e;

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Stamp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
@@ -53,9 +54,10 @@ import java.util.function.Function;
  *       may add intents of its own, which delete {@link AbandonedLocks}. Each is settled before the next, like any other.
  *   <li><b>The mark</b> is the lowest unfinished sequence number. Every write below it is settled, so shards forget
  *       those writes and refuse them. Sequence numbers are never reused, not even when an id is.
- *   <li><b>A send is accepted once,</b> even if a repeat of its command outlives its entry. Each send has a stamp, which is
- *       usually its gateway's time. Home takes no stamp that is as low as one that it has forgotten. A wrong clock only
- *       costs a second command, with a higher stamp: see {@link Send}.
+ *   <li><b>A send is accepted once,</b> even if its command outlives its id's entry. The command has a stamp, which is a
+ *       period that home itself had told the gateway of. An entry that was owed to the send, or was made later, is owed in
+ *       that period or a later one. Once home has dropped any such entry, it takes no new id with that stamp. A stamp that is
+ *       merely old costs a second command: see {@link Send}.
  *   <li><b>A split</b> gives each entry, with its history and its number, to the half that has its id. Each half then
  *       begins a new series, and its mark speaks for that series alone. The old one has unfinished invocations in both
  *       halves, so its mark never rises again, and shards keep its last few results for good.
@@ -100,7 +102,7 @@ final class Ledger {
             return DENIED;
         }
         return switch (command.getKindCase()) {
-            case ACCEPT -> accept(command.getAccept());
+            case ACCEPT -> accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
             case INTEND -> intend(command.getIntend());
             case FINISH -> finish(command.getFinish());
             case CLOSE -> close(command.getClose());
@@ -125,9 +127,8 @@ final class Ledger {
     private Verdict accept(Command.Accept accept) {
         Request request = accept.getRequest();
         Optional<Entry> known = entries.named(request.getId());
-        long leastStamp = entries.counters().getLeastStamp();
-        if (known.isEmpty() && Entries.stampOf(request) < leastStamp) {
-            return Verdict.newBuilder().setLeastStamp(leastStamp).build();
+        if (known.isEmpty() && isStale(accept.getStamp())) {
+            return Verdict.newBuilder().setIsStale(true).build();
         }
         if (known.isEmpty() && !deliveries.begin(request)) {
             return DENIED;
@@ -140,6 +141,17 @@ final class Ledger {
         return entry.getRequest().getSeed() == request.getSeed()
                 ? takeFirstStep(entry, accept.getFirst())
                 : verdict(false, entry);
+    }
+
+    private Stamp stamp() {
+        Counters counters = entries.counters();
+        return Stamp.newBuilder().setSeries(seriesOf(counters)).setPeriod(counters.getPeriod()).build();
+    }
+
+    /** The periods of another series say nothing about this one's, so its stamp is as old as can be. */
+    private boolean isStale(Stamp stamp) {
+        Counters counters = entries.counters();
+        return (stamp.getSeries() == seriesOf(counters) ? stamp.getPeriod() : 0) < counters.getLeastPeriod();
     }
 
     private Verdict takeFirstStep(Entry entry, FirstStep first) {

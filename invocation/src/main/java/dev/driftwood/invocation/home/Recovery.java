@@ -75,6 +75,7 @@ public final class Recovery {
             Closing closing,
             ShardCircuitBreaker breaker,
             Runner runner,
+            RetryPace pace,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}
@@ -204,10 +205,11 @@ public final class Recovery {
     }
 
     private void watch(State state) {
-        boolean isHomeDown = isHomeDown(state);
+        boolean isHomeSilent = isHomeSilent(state);
         Map<Long, Watch> current = new HashMap<>();
         for (Unfinished invocation : state.active()) {
             Watch watch = watches.getOrDefault(invocation.sequence(), new Watch(now()));
+            boolean isHomeDown = watch.seeSilenceOfHome(isHomeSilent) || (isHomeSilent && wereHoldersGone);
             watch.see(invocation.age(), isHomeDown, now());
             watch.seeIntents(invocation.intents(), now());
             current.put(invocation.sequence(), watch);
@@ -216,11 +218,11 @@ public final class Recovery {
     }
 
     /**
-     * Whether the home has lost its majority, and is not merely slow. Mistaking the one for the other would make an outcome
-     * late. It is probed only while its log stands still, and once at first: a replica that has just started may have
+     * Also notes whether the home has lost its majority, and is not merely slow. Mistaking the one for the other would make an
+     * outcome late. It is probed only while its log stands still, and once at first: a replica that has just started may have
      * missed the loss of the others, and takes that to be so until the log says otherwise.
      */
-    private boolean isHomeDown(State state) {
+    private boolean isHomeSilent(State state) {
         if (state.active().isEmpty()) {
             wereHoldersGone = false;
             return false;
@@ -233,7 +235,7 @@ public final class Recovery {
         }
         // Holders that have restarted are heard from some time before they may vote.
         wereHoldersGone |= node.breaker().holdersLookGone(key);
-        return !COMMITTING.contains(node.breaker().probe(key)) && wereHoldersGone;
+        return !COMMITTING.contains(node.breaker().probe(key));
     }
 
     private void consider(Unfinished invocation, Counters counters) {

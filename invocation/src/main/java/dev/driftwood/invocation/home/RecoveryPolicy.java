@@ -43,6 +43,15 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     static final int MAX_ATTEMPTS = 5;
 
+    /** A function has at most 10 s of CPU time, so any can run in this. */
+    private static final Duration AMPLE_TIME = Duration.ofSeconds(11);
+
+    /** Enough for a second retry, since the first may go to a node that has not yet seen the shard return. */
+    private static final Duration LEAST_TIME_TO_RUN = QUIET.multipliedBy(2);
+
+    /** A run may cost several times what is usual for its function, and shares the cores with all that has waited. */
+    private static final int SLOWDOWN_AFTER_OUTAGE = 8;
+
     /** Operators search a node's log for one name, whichever part of recovery speaks. */
     private static final Logger log = LoggerFactory.getLogger(Recovery.class);
 
@@ -91,7 +100,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     }
 
     private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, boolean isUnblocked, Duration limit) {
-        int excused = Math.min(invocation.attempts(), invocation.excused() + (watch.isAttemptExcused ? 1 : 0));
+        boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent();
+        int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean needsAttempt = isUnblocked && node.nanoTime().getAsLong() - watch.heardAt >= quiet.toNanos();
@@ -109,11 +119,32 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
             String why =
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             return Optional.of(() -> giveUp(invocation, "too_many_attempts", why));
-        } else if (needsAttempt && isRetryAdmitted(invocation)) {
+        } else if (needsAttempt && mayRetry(invocation, limit.minus(watch.timeUsed(true)))) {
             watch.isAttemptExcused = false;
             return Optional.of(() -> retry(invocation, excused));
         }
         return Optional.empty();
+    }
+
+    /** One that has waited for a shard goes at the node's pace, unless it has written and its time is running out. */
+    private boolean mayRetry(Unfinished invocation, Duration timeLeft) {
+        if (invocation.blocked().isEmpty()) {
+            return isRetryAdmitted(invocation);
+        }
+        Duration cpu = expectedCpu(invocation);
+        boolean isItsTurn = invocation.intents() > 0
+                ? node.pace().isDue() || timeLeft.minus(cpu).compareTo(AMPLE_TIME) < 0
+                : node.pace().isDue() && timeLeft.compareTo(timeToRun(cpu)) >= 0;
+        if (!isItsTurn || !isRetryAdmitted(invocation)) {
+            return false;
+        }
+        node.pace().count(cpu);
+        return true;
+    }
+
+    /** With less than this left, it is better failed untouched than begun and cut off between two writes. */
+    private static Duration timeToRun(Duration cpu) {
+        return Collections.min(List.of(LEAST_TIME_TO_RUN.plus(cpu.multipliedBy(SLOWDOWN_AFTER_OUTAGE)), AMPLE_TIME));
     }
 
     /**

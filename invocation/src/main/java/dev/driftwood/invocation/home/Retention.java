@@ -10,6 +10,9 @@ public record Retention(Duration length) {
     /** No home forgets a send that is younger than this, whatever its node is set to. */
     static final Duration SHORTEST = Duration.ofSeconds(10);
 
+    /** A record is kept for so many periods after the last in which it is owed, for resends that are still on their way. */
+    static final int SPARE_PERIODS = 2;
+
     private static final int MOST_PERIODS = 144;
     private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
     private static final Duration LONGEST_PERIOD = Duration.ofMinutes(10);
@@ -27,8 +30,8 @@ public record Retention(Duration length) {
                 Math.clamp(length.toMillis() / MOST_PERIODS, SHORTEST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));
     }
 
-    /** Enough whole periods to cover the length, and a part of one at either end. */
+    /** From the period in which an invocation ends to the one in which its record is dropped. */
     public long periodsKept() {
-        return Math.ceilDiv(length.toMillis(), period().toMillis()) + 2;
+        return Math.ceilDiv(length.toMillis(), period().toMillis()) + SPARE_PERIODS;
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.invocation.wire.Acceptance;
@@ -41,6 +42,10 @@ public final class Send {
 
     private final Request request;
     private final Supplier<Duration> age;
+
+    /** A stamp is always taken before the age is checked, or a send that was held up could pass for a new one. */
+    private final Stamp stamp;
+
     private final AtomicBoolean isProposed = new AtomicBoolean();
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
@@ -52,6 +57,7 @@ public final class Send {
         this.homes = homes;
         this.request = request;
         this.age = age;
+        stamp = homes.stampFor(request.getId());
     }
 
     public Request request() {
@@ -151,20 +157,19 @@ public final class Send {
     }
 
     /**
-     * Home denies a stamp that is too low, and always will, because the send may be one that it has run and forgotten. A
-     * send that is too young for that is proposed again, with a stamp that home takes.
+     * Home denies a stale stamp, and always will, because it may have run the id and forgotten it. A
+     * send that is too young for that is proposed again, with the stamp of that denial.
      */
     private Verdict accept(FirstStep first) throws HomeUnreachable {
         Duration ageBefore = age.get();
-        Verdict answer = homes.accept(request, first);
+        Verdict answer = homes.accept(request, first, stamp);
         commitLatency = age.get().minus(ageBefore);
-        while (answer.getLeastStamp() > 0) {
+        while (answer.getIsStale()) {
             if (age.get().compareTo(Retention.SHORTEST) >= 0) {
                 throw new HomeUnreachable(
                         true, new NotApplied("this node was held up, and home may have forgotten it"));
             }
-            answer = homes.accept(
-                    request.toBuilder().setRaisedStamp(answer.getLeastStamp()).build(), first);
+            answer = homes.accept(request, first, answer.getStamp());
         }
         return answer;
     }

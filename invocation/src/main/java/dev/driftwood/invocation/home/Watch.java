@@ -25,6 +25,8 @@ final class Watch {
     /** A node may lead a home and yet never become ready. */
     private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(8).toNanos();
 
+    private static final Duration PROMISED_TIME = Duration.ofSeconds(30);
+
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** An outage of the home or of a shard to be written, with the age that the log could hold at its end. */
@@ -49,6 +51,8 @@ final class Watch {
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
+    private long uncountedNanos;
+    private boolean isOutlasted;
     private int intents = -1;
     private long intendedAt;
     private long handledAt;
@@ -97,7 +101,9 @@ final class Watch {
             ageNanos = Math.max(loggedNanos, AGE_AFTER_OUTAGE.toNanos());
             ofHome = new Outage(now, loggedBefore);
         } else {
-            ageNanos = Math.clamp(isResumed ? 0 : ageNanos + elapsed, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
+            long counted = isResumed ? 0 : ageNanos + elapsed;
+            ageNanos = Math.clamp(counted, loggedNanos, loggedNanos + MAX_UNLOGGED_NANOS);
+            uncountedNanos = isResumed ? 0 : uncountedNanos + Math.max(0, counted - ageNanos);
         }
         if (ofHome != null && (isResumed || ofHome.isDisprovedBy(loggedNanos, now))) {
             ofHome = null;
@@ -105,6 +111,16 @@ final class Watch {
         if (ofShardToWrite != null && (isResumed || ofShardToWrite.isDisprovedBy(loggedNanos, now))) {
             ofShardToWrite = null;
         }
+    }
+
+    /**
+     * Whether the home's present silence has outlasted the promised time of an invocation that has written. It then counts as
+     * an outage even if the holders are heard, since a failure could no longer be on time and would only leave it half done.
+     */
+    boolean seeSilenceOfHome(boolean isSilent) {
+        Duration passed = timeUsed(false).plusNanos(ofHome == null ? uncountedNanos : 0);
+        isOutlasted = isSilent && intents > 0 && (isOutlasted || passed.compareTo(PROMISED_TIME) >= 0);
+        return isOutlasted;
     }
 
     /** After an outage in which this node restarted, little gets done until it is ready. So that time is part of the outage. */

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,7 +58,7 @@ class ClosingTest {
         var homes = new Homes(new OneHome(new Era(0)));
         var request = Request.newBuilder().setId("id").build();
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/output"));
-        var number = InvocationNumber.of(homes.accept(request, first.build()).getEntry());
+        var number = InvocationNumber.of(homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
         var forgetful = (ObjectCalls) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ObjectCalls.class},
@@ -74,10 +75,10 @@ class ClosingTest {
     void aNumberThatARevivedHomeHasLostDoesNotEndTheInvocationThatGetsItsSequence() throws HomeUnreachable {
         var request = Request.newBuilder().setId("lost").build();
         Entry lost = new Homes(new OneHome(new Era(0)))
-                .accept(request, FirstStep.getDefaultInstance())
+                .accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
                 .getEntry();
         var revived = new Homes(new OneHome(new Era(1)));
-        Entry next = revived.accept(request.toBuilder().setId("next").build(), FirstStep.getDefaultInstance())
+        Entry next = revived.accept(request.toBuilder().setId("next").build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
                 .getEntry();
         assertThat(next.getSequence()).isEqualTo(lost.getSequence());
 
@@ -96,7 +97,7 @@ class ClosingTest {
         var homes = new Homes(home);
         var request = Request.newBuilder().setId("id").build();
         var number = InvocationNumber.of(
-                homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+                homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry());
         var _ = homes.close(number, Fault.newBuilder().setCode("timed_out").build());
         home.isFull = true;
 
@@ -115,7 +116,7 @@ class ClosingTest {
         var home = new OneHome(new Era(0));
         var homes = new Homes(home);
         var request = Request.newBuilder().setId("id").build();
-        Entry accepted = homes.accept(request, FirstStep.getDefaultInstance()).getEntry();
+        Entry accepted = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry();
         homes.age(new ShardId(1), Map.of(accepted.getSequence(), RecoveryPolicy.TIME_LIMIT.toMillis()));
 
         recoveryOf(homes, new AtomicLong()).reviewWhileStarting(home);
@@ -219,7 +220,7 @@ class ClosingTest {
             steps = keys.length;
             var request = Request.newBuilder().setId("id").build();
             number = InvocationNumber.of(
-                    homes.accept(request, FirstStep.getDefaultInstance()).getEntry());
+                    homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry());
             for (int step = 0; step < steps; step++) {
                 var write = new Effect.Write(keys[step], ByteString.EMPTY, new IfAbsent());
                 var intent = Intent.newBuilder()
@@ -276,7 +277,7 @@ class ClosingTest {
         var idle = (Recovery.Runner) Proxy.newProxyInstance(
                 ClosingTest.class.getClassLoader(), new Class<?>[] {Recovery.Runner.class}, (_, _, _) -> Duration.ZERO);
         var node = new Recovery.Surroundings(
-                homes, closing, LookUps.breakerOfOneHealthyShard(), idle, _ -> {}, Runnable::run, now::get);
+                homes, closing, LookUps.breakerOfOneHealthyShard(), idle, new RetryPace(1, now::get), _ -> {}, Runnable::run, now::get);
         return new Recovery(new ShardId(1), node);
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -57,8 +58,8 @@ class LargeRecordsTest implements GroupCalls {
 
     @Test
     void resendsOfAnInvocationWithALargeResultDoNotAllGetItFromOneEntry() throws Exception {
-        homes.accept(request("id", 1, ""), LARGE_ENDING);
-        homes.accept(request("id", 2, ""), FirstStep.getDefaultInstance());
+        homes.accept(request("id", 1, ""), LARGE_ENDING, Stamp.getDefaultInstance());
+        homes.accept(request("id", 2, ""), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
 
         List<Reply> replies = state.apply(1, log.size(), Collections.nCopies(100, log.getLast()), machines);
 
@@ -69,7 +70,7 @@ class LargeRecordsTest implements GroupCalls {
     void largeRecordsExpireAFewAtATimeUntilAllAreGone() throws Exception {
         int records = 40;
         for (int i = 0; i < records; i++) {
-            homes.accept(request("id-" + i, i, ""), LARGE_ENDING);
+            homes.accept(request("id-" + i, i, ""), LARGE_ENDING, Stamp.getDefaultInstance());
         }
 
         int commands = 1;
@@ -88,7 +89,7 @@ class LargeRecordsTest implements GroupCalls {
         for (int i = 0; i < records; i++) {
             Request request = request("id-" + i, i, " ".repeat(ARGUMENT_BYTES));
             ages.put(
-                    homes.accept(request, FirstStep.getDefaultInstance())
+                    homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
                             .getEntry()
                             .getSequence(),
                     1000L + i);

@@ -116,9 +116,9 @@ class LedgerTest {
     }
 
     private Verdict accept(String id, long seed) {
-        return apply(Command.newBuilder()
-                .setAccept(Command.Accept.newBuilder()
-                        .setRequest(Request.newBuilder().setId(id).setSeed(seed).setTimeMillis(seed))));
+        var accept = Command.Accept.newBuilder().setRequest(Request.newBuilder().setId(id).setSeed(seed));
+        Verdict verdict = apply(Command.newBuilder().setAccept(accept));
+        return verdict.getIsStale() ? apply(Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp()))) : verdict;
     }
 
     private Verdict intend(long sequence) {

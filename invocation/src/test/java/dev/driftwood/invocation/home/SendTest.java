@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +37,7 @@ class SendTest {
             .build();
 
     private final Home home = new Home();
+    private final Homes homes = new Homes(home);
     private Duration now = Duration.ZERO;
     private int writes;
 
@@ -72,6 +75,50 @@ class SendTest {
         assertThat(writes).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, 0, 60_000})
+    void aCommandThatLiesInASocketDoesNotRunAfterItsResendHasRunAndBeenForgotten(long millisAhead) {
+        home.holdsUpCommands = true;
+        send("id", NOON + millisAhead).claim(WHOLE_CALL);
+        home.holdsUpCommands = false;
+        send("id", NOON + 1).claim(WHOLE_CALL);
+        home.forgetWhatHasEnded();
+
+        home.repeatEveryProposal();
+
+        assertThat(writes).isOne();
+    }
+
+    @Test
+    void aResendThatLiesInASocketUntilTheRecordHasExpiredDoesNotRun() {
+        var retention = new Retention(Retention.SHORTEST);
+        for (long second = 1; second <= 3 * retention.periodsKept(); second++) {
+            // Other calls keep the gateway's stamp fresh.
+            send("other-" + second, NOON + 1000 * second).claim(FirstStep.newBuilder().setEnding(Ending.getDefaultInstance()).build());
+            if (second == 1 || second == 1 + retention.length().toSeconds()) {
+                home.holdsUpCommands = second > 1;
+                send("id", NOON + 1000 * second).claim(WHOLE_CALL);
+                home.holdsUpCommands = false;
+            }
+            home.endPeriod(retention.periodsKept());
+            home.repeatEveryProposal();
+        }
+
+        assertThat(writes).isOne();
+    }
+
+    @Test
+    void onlyTheFirstSendAfterRecordsHaveExpiredCostsASecondCommand() {
+        send("forgotten", NOON).claim(WHOLE_CALL);
+        home.forgetWhatHasEnded();
+        send("first", NOON).claim(WHOLE_CALL);
+        home.proposals.clear();
+
+        assertThat(send("second", NOON).claim(WHOLE_CALL).getTookStep()).isTrue();
+
+        assertThat(home.proposals).hasSize(1);
+    }
+
     @Test
     void aSendThatHasUsedUpSecondsOfItsClientsTimeIsRefused() {
         Send send = send("id", NOON);
@@ -102,7 +149,7 @@ class SendTest {
                 .setSeed(timeMillis)
                 .setTimeMillis(timeMillis)
                 .build();
-        return new Send(new Homes(home), request, () -> now.minus(arrivedAt));
+        return new Send(homes, request, () -> now.minus(arrivedAt));
     }
 
     private final class Home implements GroupCalls {
@@ -112,10 +159,15 @@ class SendTest {
         private final List<ByteString> proposals = new ArrayList<>();
         private long period;
         boolean pausesTheGatewayOnce;
+        boolean holdsUpCommands;
 
         void forgetWhatHasEnded() {
             now = now.plus(Retention.SHORTEST);
-            var expire = Command.Expire.newBuilder().setPeriod(++period).setPeriodsKept(1);
+            endPeriod(1);
+        }
+
+        void endPeriod(long periodsKept) {
+            var expire = Command.Expire.newBuilder().setPeriod(++period).setPeriodsKept(periodsKept);
             machine.apply(Command.newBuilder().setExpire(expire).build().toByteString(), table, context);
         }
 
@@ -127,6 +179,9 @@ class SendTest {
         public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
                 throws OutcomeUnknown {
             proposals.add(command);
+            if (holdsUpCommands) {
+                throw new OutcomeUnknown("no reply in time");
+            }
             ByteString verdict = machine.apply(command, table, context);
             if (pausesTheGatewayOnce) {
                 pausesTheGatewayOnce = false;

@@ -143,6 +143,10 @@ final class Network {
         }
     }
 
+    long now() {
+        return time.now();
+    }
+
     boolean loses() {
         return random.nextDouble() < lossRate;
     }

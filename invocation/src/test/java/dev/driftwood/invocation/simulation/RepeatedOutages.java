@@ -24,15 +24,23 @@ final class RepeatedOutages extends Simulation {
     private static final ShardId HOME = new ShardId(1);
     private static final Duration TURN = Duration.ofMillis(250);
     private static final Duration FIRST_OUTAGE = Duration.ofSeconds(2);
-    private static final Duration SHORTEST_OUTAGE = Duration.ofSeconds(9);
+    static final Duration SHORTEST_OUTAGE = Duration.ofSeconds(9);
     private static final Duration MOST_EXTRA_OUTAGE = Duration.ofSeconds(30);
     private static final Duration LONGEST_RESPITE = Duration.ofSeconds(1);
     private static final Duration ANSWER_TIME = Duration.ofSeconds(30);
 
+    private final Duration shortestOutage;
+    private final boolean holdersAreHeard;
     private int leader;
 
     RepeatedOutages(long seed, Sabotage sabotage) {
+        this(seed, sabotage, SHORTEST_OUTAGE, false);
+    }
+
+    RepeatedOutages(long seed, Sabotage sabotage, Duration shortestOutage, boolean holdersAreHeard) {
         super(seed, Workload.REPEATED_OUTAGES, sabotage, NODES, 2);
+        this.shortestOutage = shortestOutage;
+        this.holdersAreHeard = holdersAreHeard;
     }
 
     @Override
@@ -65,7 +73,7 @@ final class RepeatedOutages extends Simulation {
 
     @Override
     boolean looksDown(ShardId shard) {
-        return !network.isUp(shard);
+        return !holdersAreHeard && !network.isUp(shard);
     }
 
     private List<String> names(String prefix, boolean atHome) {
@@ -81,7 +89,7 @@ final class RepeatedOutages extends Simulation {
         Duration end = FIRST_OUTAGE;
         for (int left = 2 + random.nextInt(MOST_OUTAGES - 1); left > 0; left--) {
             Duration start = end.plus(network.upTo(LONGEST_RESPITE));
-            Duration length = SHORTEST_OUTAGE.plus(network.upTo(MOST_EXTRA_OUTAGE));
+            Duration length = shortestOutage.plus(network.upTo(MOST_EXTRA_OUTAGE));
             time.after(start, () -> strike(length));
             end = start.plus(length);
         }

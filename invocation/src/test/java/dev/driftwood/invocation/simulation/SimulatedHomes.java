@@ -42,6 +42,7 @@ final class SimulatedHomes implements GroupCalls {
     private final Network network;
     private final Sabotage sabotage;
     private final Consumer<Entry> committed;
+    private long expiries;
 
     SimulatedHomes(Network network, SimulatedStore store, Sabotage sabotage, Consumer<Entry> committed) {
         this.network = network;
@@ -55,12 +56,18 @@ final class SimulatedHomes implements GroupCalls {
     public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
             throws NotApplied, OutcomeUnknown {
         Command.Accept accept = parse(command).getAccept();
+        expiries += parse(command).hasExpire() ? 1 : 0;
         Recipient home = sabotage == Sabotage.CHOOSE_A_PLAIN_KEYS_HOME_BY_ITS_OUTPUT
                         && accept.hasRequest()
                         && !accept.getRequest().getId().contains("@")
                 ? KeyHash.of(accept.getRequest().getArguments().split(" ", 2)[0])
                 : to;
         return network.change(home, () -> apply(network.shardOf(home), command));
+    }
+
+    /** How many of the network's calls were to end a period. */
+    long expiries() {
+        return expiries;
     }
 
     /** Has every home forget the invocations that have ended, as if a day had passed. */

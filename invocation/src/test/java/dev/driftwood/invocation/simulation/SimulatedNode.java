@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.simulation;
 
+import dev.driftwood.invocation.home.RetryPace;
+import dev.driftwood.invocation.home.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Budget;
@@ -97,7 +99,7 @@ final class SimulatedNode implements Recovery.Runner {
                 meters);
         breaker = new ShardCircuitBreaker(new Shards(), tasks, world.time::now);
         blockedSends = new BlockedSends(breaker);
-        homes = new Homes(world.homes);
+        homes = new Homes(world.homes, Retention.DEFAULT, world.network::shardOf);
         var closing = new Closing(homes, world.store);
         var store = new StoreEffects(world.store, breaker, new Budget("reads", 1 << 20));
         forkedTasks = new SimulatedTasks(world, this::run);
@@ -112,7 +114,7 @@ final class SimulatedNode implements Recovery.Runner {
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));
-        surroundings = new Recovery.Surroundings(homes, closing, breaker, this, _ -> {}, tasks, world.time::now);
+        surroundings = new Recovery.Surroundings(homes, closing, breaker, this, new RetryPace(SimulatedCores.COUNT, world.time::now), _ -> {}, tasks, world.time::now);
     }
 
     boolean isAwake() {

@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 
 /** Keys that hold nothing but their version, behind the real {@link WriteOnce}. It notes every write that applies. */
 final class SimulatedStore implements ObjectCalls {
-    record Applied(String key, long version, String text) {}
+    record Applied(String key, long version, String text, long at) {}
 
     private final Network network;
     private final Sabotage sabotage;
@@ -164,7 +164,7 @@ final class SimulatedStore implements ObjectCalls {
         long version = overwrite(key);
         String text = bytes.toStringUtf8();
         applied.computeIfAbsent(text.substring(0, text.indexOf(' ')), _ -> new ArrayList<>())
-                .add(new Applied(key, version, text));
+                .add(new Applied(key, version, text, network.now()));
         return new WriteResult.Written(version, Long.BYTES, "");
     }
 

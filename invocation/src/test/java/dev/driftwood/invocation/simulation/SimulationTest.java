@@ -1,5 +1,9 @@
 package dev.driftwood.invocation.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,13 +86,61 @@ class SimulationTest {
         onVirtualThreads(1, () -> assertThat(hour.run()).hasSizeGreaterThan(10_000));
     }
 
-    /** Stops at the first seed that fails. */
+    @Test
+    void aClusterIsIdleInAnOutageApartFromTheExpiryOfRecords() {
+        runEach(9_100_000, 1, seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE, Duration.ofMinutes(10)));
+    }
+
+    /** In each, a long call is under way when the shard returns. */
+    @ParameterizedTest
+    @ValueSource(longs = {77_001_218, 77_003_592, 77_004_836})
+    void whatHasWaitedForAShardDoesNotMakeOtherCallsLateWhenItReturns(long first) {
+        runEach(first, 1, seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE));
+    }
+
+    @Test
+    void shortOutagesOfAHomeDoNotAddUp() {
+        runEach(FIRST, Math.ceilDiv(SEEDS, 16), seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(4), false));
+    }
+
+    @Test
+    void whatHasWrittenIsFinishedAfterSilencesOfItsHomeThatOutlastThePromisedTime() {
+        runEach(FIRST, Math.ceilDiv(SEEDS, 16), seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(31), true));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "An invocation that has written can run out of time while its home is silent", with = "is finished once its home is back")
+    void whatHasWrittenIsFinishedAfterAnySilencesOfItsHome() {
+        runEach(0, 1000, seed -> new RepeatedOutages(seed, Sabotage.NONE, RepeatedOutages.SHORTEST_OUTAGE, true));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "An invocation that has written can run out of time while it waits to read", with = "is finished once its shards are back")
+    void whatHasWrittenIsFinishedHoweverLongItWaitedToRead() {
+        runEach(0, 2000, seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE).owingTimeSpentWaitingToRead());
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Five outages that each kill its attempt fail an invocation", with = "too_many_attempts")
+    void whatHasWrittenIsFinishedHoweverManyOutagesKillItsAttempts() {
+        runEach(0, 20, FatalOutages::new);
+    }
+
     private static void runAll(long first, long seeds, Workload workload, Sabotage sabotage, Consumer<Entry> ended) {
+        forEachSeed(first, seeds, seed -> run(seed, workload, sabotage).forEach(ended));
+    }
+
+    private static void runEach(long first, long seeds, LongFunction<Simulation> simulation) {
+        forEachSeed(first, seeds, seed -> run(seed, simulation.apply(seed)));
+    }
+
+    /** Stops at the first seed that fails. */
+    private static void forEachSeed(long first, long seeds, LongConsumer run) {
         var next = new AtomicLong(first);
         Runnable driver = () -> {
             try {
                 for (long seed; (seed = next.getAndIncrement()) < first + seeds; ) {
-                    run(seed, workload, sabotage).forEach(ended);
+                    run.accept(seed);
                 }
             } finally {
                 next.set(first + seeds);
@@ -110,8 +162,12 @@ class SimulationTest {
     }
 
     private static List<Entry> run(long seed, Workload workload, Sabotage sabotage) {
+        return run(seed, Simulation.of(seed, workload, sabotage));
+    }
+
+    private static List<Entry> run(long seed, Simulation simulation) {
         try {
-            return Simulation.of(seed, workload, sabotage).run();
+            return simulation.run();
         } catch (AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
         }

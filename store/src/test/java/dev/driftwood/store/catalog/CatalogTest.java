@@ -1,5 +1,6 @@
 package dev.driftwood.store.catalog;
 
+import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -133,6 +134,19 @@ class CatalogTest {
 
         assertThatThrownBy(() -> cutOff.get("key", briefly())).isInstanceOf(StoreException.Unavailable.class);
         assertThat(cutOff.catalog.getOrLastKnown(NUMBERS, "key", briefly())).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Keys and new calls are refused when most of the cluster is gone", with = "the catalog cannot be read")
+    void aKeyGoesOnWorkingAtANodeThatReachesOnlyAFewShards() {
+        new Node().put("key", 1);
+        awaitMirrors(1);
+        Node node = new Node();
+        assertThat(node.get("key", patiently())).isPresent();
+
+        node.reaching(MIRRORS.subList(0, MIRRORS.size() / 4)).sleep(Duration.ofMinutes(1));
+
+        assertThat(node.get("key", briefly())).isPresent();
     }
 
     @Test

@@ -1,0 +1,178 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.LookUps;
+import dev.driftwood.invocation.wire.Command;
+import dev.driftwood.invocation.wire.Ending;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.object.WriteResult;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Invocations that stopped at a shard which now answers again. Each takes half a second, and the node has two cores. */
+class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
+    private static final ShardId HOME = new ShardId(1);
+    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
+
+    private final MemoryTable table = new MemoryTable();
+    private final Homes homes = new Homes(this);
+    private final List<String> started = new ArrayList<>();
+    private long index;
+    private long now;
+    private final Recovery recovery = new Recovery(HOME, new Recovery.Surroundings(homes, new Closing(homes, LookUps.thatFirst(_ -> {})),
+            LookUps.breakerOfOneHealthyShard(), this, new RetryPace(2, () -> now), _ -> {}, Runnable::run, () -> now));
+
+    @Test
+    void theyTakeHalfOfTheCoresAndTheOldestGoesFirst() throws Exception {
+        for (int i = 0; i < 10; i++) {
+            block("id" + i, Duration.ZERO, false);
+        }
+
+        reviewFor(Recovery.QUIET.plusSeconds(1));
+
+        assertThat(started).containsExactly("id0", "id1", "id2");
+    }
+
+    @Test
+    void thoseThatHaveWrittenAndAreShortOfTimeDoNotWaitForThat() throws Exception {
+        for (int i = 0; i < 10; i++) {
+            block("id" + i, Duration.ofSeconds(18), true);
+        }
+
+        reviewFor(Recovery.QUIET.plus(REVIEW_INTERVAL));
+
+        assertThat(started).hasSize(10);
+    }
+
+    @Test
+    void oneThatHasNotWrittenAndIsShortOfTimeFailsUntouched() throws Exception {
+        block("late", Duration.ofSeconds(16), false);
+
+        reviewFor(Duration.ofSeconds(7));
+
+        assertThat(started).isEmpty();
+        assertThat(homes.find("late").orElseThrow().getEnding().getFault().getCode()).isEqualTo("timed_out");
+    }
+
+    @Test
+    void anAttemptThatStoppedAtASilentShardIsNotCountedAsLost() throws Exception {
+        block("id", Duration.ZERO, false);
+
+        reviewFor(Recovery.QUIET.plus(REVIEW_INTERVAL));
+
+        assertThat(homes.find("id").orElseThrow().getExcused()).isOne();
+    }
+
+    private void block(String id, Duration age, boolean hasWritten) throws HomeUnreachable {
+        FirstStep.Builder first = FirstStep.newBuilder();
+        if (hasWritten) {
+            first.setIntent(Intent.newBuilder().setKey("test/written"));
+        }
+        Request request = Request.newBuilder().setId(id).build();
+        var number = InvocationNumber.of(homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
+        homes.block(number, Blocked.newBuilder().setName("test/read").build());
+        homes.age(HOME, Map.of(number.sequence(), age.toMillis()));
+    }
+
+    private void reviewFor(Duration time) throws NotApplied {
+        for (long end = now + time.toNanos(); now < end; now += REVIEW_INTERVAL.toNanos()) {
+            recovery.review(this);
+        }
+    }
+
+    @Override
+    public Duration usualCpu(String code) {
+        return Duration.ofMillis(500);
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return true;
+    }
+
+    @Override
+    public boolean admitRetry(Duration cpu) {
+        return true;
+    }
+
+    @Override
+    public Duration lag() {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public void start(Verdict granted) {
+        started.add(granted.getEntry().getRequest().getId());
+    }
+
+    @Override
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        index++;
+        return new HomeMachine().apply(command, table, context());
+    }
+
+    @Override
+    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+        return new HomeMachine().query(query, table, context());
+    }
+
+    @Override
+    public GroupId group() {
+        return HOME;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public long term() {
+        return 1;
+    }
+
+    @Override
+    public Context context() {
+        return new Context(HOME, index, Roster.UNKNOWN, HashRange.ALL);
+    }
+
+    @Override
+    public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
+        return reader.apply(table, context());
+    }
+}

@@ -1,0 +1,70 @@
+package dev.driftwood.invocation.simulation;
+
+import dev.driftwood.cluster.map.KeyHash;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Request;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** Five power cuts, each of which comes while an attempt at the same invocation runs, after its first write. */
+final class FatalOutages extends Simulation {
+    private static final ShardId HOME = new ShardId(1);
+    private static final Duration OUTAGE = Duration.ofSeconds(10);
+    private static final Duration LENGTH = Duration.ofMinutes(3);
+
+    private final Request request;
+    private int outagesLeft = 5;
+    private long healsAt;
+
+    FatalOutages(long seed) {
+        super(seed, Workload.REPEATED_OUTAGES, Sabotage.NONE, 1, 2);
+        String key = nameAt(new ShardId(2));
+        store.overwrite(key);
+        request = request(nameAt(HOME), List.of(key));
+    }
+
+    private String nameAt(ShardId shard) {
+        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "sim/" + i).filter(name -> network.shardOf(KeyHash.of(name)).equals(shard)).findFirst().orElseThrow();
+    }
+
+    @Override
+    List<Entry> run() {
+        Arrays.setAll(nodes, _ -> new SimulatedNode(this));
+        anyNode().send(request, () -> {});
+        tick();
+        time.run();
+
+        List<Entry> entries = record.check(_ -> healsAt);
+        assertThat(entries).allSatisfy(entry -> assertThat(entry.getEnding().getFault().getCode()).isIn("", "trap"));
+        return entries;
+    }
+
+    @Override
+    void compute(SimulatedNode node) {
+        time.sleep(TICK.multipliedBy(2));
+    }
+
+    @Override
+    boolean looksDown(ShardId shard) {
+        return !network.isUp(shard);
+    }
+
+    private void tick() {
+        if (outagesLeft > 0 && nodes[0].hasAttempts() && !store.appliedBy(RunRecord.nameOf(request)).isEmpty()) {
+            outagesLeft--;
+            healsAt = time.now() + OUTAGE.toNanos();
+            network.takeDown(HOME, OUTAGE);
+            restart(0);
+        }
+        tickNodes();
+        nodes[0].review(homes.live(HOME, network.isUp(HOME)));
+        if (time.now() < LENGTH.toNanos()) {
+            time.after(TICK, this::tick);
+        }
+    }
+}

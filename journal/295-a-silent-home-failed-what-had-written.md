@@ -1,0 +1,31 @@
+# 295. A silent home failed invocations that had written
+
+## How it showed
+
+`REPEATED_OUTAGES` had been eased, so that a dead home's holders were always suspected. With them heard, 417 of 1,000 schedules failed an invocation that had written.
+
+## Cause
+
+A home that is silent while its holders are heard may have its majority, so the silence counted against the invocation. It did so even when the 30 s had long
+passed, and a failure could no longer be on time.
+
+## Fix
+
+A silence that outlasts the promised 30 s now counts as an outage, for an invocation that has written. That leaves 109 of 1,000.
+
+**The rest is open.** Let the home commit again 25 s after an acceptance. In one history it had no majority until then, and the invocation is owed its
+finish. In the other it had one with slow disks, and an outcome is due within 5 s. Its replicas see the same in both, and cannot know whether the function would end in
+time. A failure is allowed by the first promise in both, and more time in only one. So the 30 s win.
+
+**So is a related case.** Five outages that each kill an attempt look exactly like a function that kills its nodes, and with them its home. Excusing such attempts would let
+that function bring its shard down for ever, so we left it.
+
+## Test
+
+In `SimulationTest`, `whatHasWrittenIsFinishedAfterSilencesOfItsHomeThatOutlastThePromisedTime` fails at its first seed without the fix. The strict form is
+`whatHasWrittenIsFinishedAfterAnySilencesOfItsHome`, and the related case is `whatHasWrittenIsFinishedHoweverManyOutagesKillItsAttempts`. Both are expected to fail.
+`shortOutagesOfAHomeDoNotAddUp` puts back the outages from 4 s, which had been eased too, and pass.
+
+## Cost
+
+An outcome that is late already can come up to 19 s after the home's return.
