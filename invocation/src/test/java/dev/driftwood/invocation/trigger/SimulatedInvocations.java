@@ -61,8 +61,11 @@ final class SimulatedInvocations {
     }
 
     Verdict accept(Request request, KeyHash home) {
-        Verdict verdict = commit(
-                home, Command.newBuilder().setAccept(Command.Accept.newBuilder().setRequest(request)));
+        var accept = Command.Accept.newBuilder().setRequest(request);
+        Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
+        if (verdict.getIsStale()) {
+            verdict = commit(home, Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())));
+        }
         entriesMade += verdict.getGranted() ? 1 : 0;
         if (verdict.getGranted() && !verdict.getEntry().hasEnding()) {
             unfinished.put(InvocationNumber.of(verdict.getEntry()), verdict.getEntry());
