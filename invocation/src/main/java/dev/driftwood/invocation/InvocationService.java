@@ -1,6 +1,5 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
@@ -26,6 +25,7 @@ import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.home.Retention;
+import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
@@ -132,7 +132,10 @@ public final class InvocationService implements AutoCloseable {
         var slowStart = new SlowStart(settings.cores(), System::nanoTime);
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
-        var homes = new Homes(cluster.groups(), settings.retention(), key -> cluster.maps().current().shardFor(key));
+        var homes = new Homes(
+                cluster.groups(),
+                settings.retention(),
+                key -> cluster.maps().current().shardFor(key));
         breaker = new ShardCircuitBreaker(
                 new MappedShards(cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
                 Thread::startVirtualThread,
@@ -220,7 +223,14 @@ public final class InvocationService implements AutoCloseable {
                 cluster.groups(),
                 transport,
                 new Recovery.Surroundings(
-                        homes, closing, breaker, host, new RetryPace(settings.cores(), System::nanoTime), announce, Thread::startVirtualThread, System::nanoTime));
+                        homes,
+                        closing,
+                        breaker,
+                        host,
+                        new RetryPace(settings.cores(), System::nanoTime),
+                        announce,
+                        Thread::startVirtualThread,
+                        System::nanoTime));
 
         cluster.groups().register(new HomeMachine());
         shipping.deliverTo(host);

@@ -152,7 +152,8 @@ public final class Invocations {
             code = request.rendition().map(RenditionOrder::getCode).or(() -> functions.resolve(request.function()));
         } catch (StoreException e) {
             code = Optional.empty();
-            unresolved = new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
+            unresolved =
+                    new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
         }
         Optional<Budget.Lease> lease = memory.tryTake(
                 WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length());

@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.transport;
 
-import io.netty.channel.ChannelOption;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -11,6 +10,7 @@ import dev.driftwood.cluster.transport.wire.Head;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;

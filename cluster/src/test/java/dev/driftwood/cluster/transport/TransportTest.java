@@ -289,7 +289,8 @@ class TransportTest {
             client.call(server.self(), BULK_ECHO, HELLO, soon());
             link.stall();
             var request = new Parcel<>(HELLO, ByteBuffer.allocate(24 * 1024));
-            assertThatThrownBy(() -> client.callParcel(server.self(), BULK_ECHO, request, Deadline.after(Duration.ofDays(1))))
+            assertThatThrownBy(() ->
+                            client.callParcel(server.self(), BULK_ECHO, request, Deadline.after(Duration.ofDays(1))))
                     .isInstanceOf(CallFailed.NoReply.class);
 
             link.drain();

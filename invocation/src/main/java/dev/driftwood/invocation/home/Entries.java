@@ -10,7 +10,6 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
-import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Suspension;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -238,7 +237,8 @@ class Entries {
                     if (!expired.test(entry.get())) {
                         break;
                     }
-                    long owedUntil = Math.max(entry.get().getEndedInPeriod(), counters.getPeriod() - Retention.SPARE_PERIODS);
+                    long owedUntil =
+                            Math.max(entry.get().getEndedInPeriod(), counters.getPeriod() - Retention.SPARE_PERIODS);
                     leastPeriod = Math.max(leastPeriod, owedUntil + 1);
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.driftwood.invocation.wire.Stamp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
@@ -21,6 +19,7 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -114,7 +114,8 @@ public final class Homes {
 
     /** Granted if this very send was accepted. The verdict holds the id's entry, unless the stamp is stale. */
     Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
-        var accept = Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
+        var accept =
+                Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
         KeyHash home = InvocationIds.homeOf(request.getId());
         try {
             Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Stamp;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
@@ -13,6 +12,7 @@ import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.invocation.wire.Verdict;
 import java.util.Collection;
@@ -102,7 +102,8 @@ final class Ledger {
             return DENIED;
         }
         return switch (command.getKindCase()) {
-            case ACCEPT -> accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
+            case ACCEPT ->
+                accept(command.getAccept()).toBuilder().setStamp(stamp()).build();
             case INTEND -> intend(command.getIntend());
             case FINISH -> finish(command.getFinish());
             case CLOSE -> close(command.getClose());
@@ -145,7 +146,10 @@ final class Ledger {
 
     private Stamp stamp() {
         Counters counters = entries.counters();
-        return Stamp.newBuilder().setSeries(seriesOf(counters)).setPeriod(counters.getPeriod()).build();
+        return Stamp.newBuilder()
+                .setSeries(seriesOf(counters))
+                .setPeriod(counters.getPeriod())
+                .build();
     }
 
     /** The periods of another series say nothing about this one's, so its stamp is as old as can be. */

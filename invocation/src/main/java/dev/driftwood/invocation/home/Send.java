@@ -1,12 +1,12 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +28,7 @@ import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Mutation;
@@ -58,7 +58,8 @@ class ClosingTest {
         var homes = new Homes(new OneHome(new Era(0)));
         var request = Request.newBuilder().setId("id").build();
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/output"));
-        var number = InvocationNumber.of(homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
+        var number = InvocationNumber.of(
+                homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
         var forgetful = (ObjectCalls) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ObjectCalls.class},
@@ -78,7 +79,10 @@ class ClosingTest {
                 .accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
                 .getEntry();
         var revived = new Homes(new OneHome(new Era(1)));
-        Entry next = revived.accept(request.toBuilder().setId("next").build(), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+        Entry next = revived.accept(
+                        request.toBuilder().setId("next").build(),
+                        FirstStep.getDefaultInstance(),
+                        Stamp.getDefaultInstance())
                 .getEntry();
         assertThat(next.getSequence()).isEqualTo(lost.getSequence());
 
@@ -96,8 +100,9 @@ class ClosingTest {
         var home = new OneHome(new Era(0));
         var homes = new Homes(home);
         var request = Request.newBuilder().setId("id").build();
-        var number = InvocationNumber.of(
-                homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry());
+        var number =
+                InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                        .getEntry());
         var _ = homes.close(number, Fault.newBuilder().setCode("timed_out").build());
         home.isFull = true;
 
@@ -116,7 +121,8 @@ class ClosingTest {
         var home = new OneHome(new Era(0));
         var homes = new Homes(home);
         var request = Request.newBuilder().setId("id").build();
-        Entry accepted = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry();
+        Entry accepted = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .getEntry();
         homes.age(new ShardId(1), Map.of(accepted.getSequence(), RecoveryPolicy.TIME_LIMIT.toMillis()));
 
         recoveryOf(homes, new AtomicLong()).reviewWhileStarting(home);
@@ -220,7 +226,8 @@ class ClosingTest {
             steps = keys.length;
             var request = Request.newBuilder().setId("id").build();
             number = InvocationNumber.of(
-                    homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance()).getEntry());
+                    homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                            .getEntry());
             for (int step = 0; step < steps; step++) {
                 var write = new Effect.Write(keys[step], ByteString.EMPTY, new IfAbsent());
                 var intent = Intent.newBuilder()
@@ -277,7 +284,14 @@ class ClosingTest {
         var idle = (Recovery.Runner) Proxy.newProxyInstance(
                 ClosingTest.class.getClassLoader(), new Class<?>[] {Recovery.Runner.class}, (_, _, _) -> Duration.ZERO);
         var node = new Recovery.Surroundings(
-                homes, closing, LookUps.breakerOfOneHealthyShard(), idle, new RetryPace(1, now::get), _ -> {}, Runnable::run, now::get);
+                homes,
+                closing,
+                LookUps.breakerOfOneHealthyShard(),
+                idle,
+                new RetryPace(1, now::get),
+                _ -> {},
+                Runnable::run,
+                now::get);
         return new Recovery(new ShardId(1), node);
     }
 

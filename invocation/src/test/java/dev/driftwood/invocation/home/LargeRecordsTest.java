@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

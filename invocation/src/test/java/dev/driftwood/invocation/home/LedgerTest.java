@@ -116,9 +116,12 @@ class LedgerTest {
     }
 
     private Verdict accept(String id, long seed) {
-        var accept = Command.Accept.newBuilder().setRequest(Request.newBuilder().setId(id).setSeed(seed));
+        var accept = Command.Accept.newBuilder()
+                .setRequest(Request.newBuilder().setId(id).setSeed(seed));
         Verdict verdict = apply(Command.newBuilder().setAccept(accept));
-        return verdict.getIsStale() ? apply(Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp()))) : verdict;
+        return verdict.getIsStale()
+                ? apply(Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())))
+                : verdict;
     }
 
     private Verdict intend(long sequence) {

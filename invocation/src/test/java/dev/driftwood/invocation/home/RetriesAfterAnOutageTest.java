@@ -1,14 +1,10 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Stamp;
-import dev.driftwood.invocation.wire.Blocked;
-import dev.driftwood.invocation.wire.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;
@@ -21,28 +17,18 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
-import dev.driftwood.invocation.wire.Command;
-import dev.driftwood.invocation.wire.Ending;
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.invocation.wire.Fault;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
-import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.object.StoreException;
-import dev.driftwood.store.object.WriteResult;
-import java.lang.reflect.Proxy;
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Invocations that stopped at a shard which now answers again. Each takes half a second, and the node has two cores. */
 class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
@@ -54,8 +40,17 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
     private final List<String> started = new ArrayList<>();
     private long index;
     private long now;
-    private final Recovery recovery = new Recovery(HOME, new Recovery.Surroundings(homes, new Closing(homes, LookUps.thatFirst(_ -> {})),
-            LookUps.breakerOfOneHealthyShard(), this, new RetryPace(2, () -> now), _ -> {}, Runnable::run, () -> now));
+    private final Recovery recovery = new Recovery(
+            HOME,
+            new Recovery.Surroundings(
+                    homes,
+                    new Closing(homes, LookUps.thatFirst(_ -> {})),
+                    LookUps.breakerOfOneHealthyShard(),
+                    this,
+                    new RetryPace(2, () -> now),
+                    _ -> {},
+                    Runnable::run,
+                    () -> now));
 
     @Test
     void theyTakeHalfOfTheCoresAndTheOldestGoesFirst() throws Exception {
@@ -86,7 +81,8 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
         reviewFor(Duration.ofSeconds(7));
 
         assertThat(started).isEmpty();
-        assertThat(homes.find("late").orElseThrow().getEnding().getFault().getCode()).isEqualTo("timed_out");
+        assertThat(homes.find("late").orElseThrow().getEnding().getFault().getCode())
+                .isEqualTo("timed_out");
     }
 
     @Test
@@ -104,7 +100,8 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
             first.setIntent(Intent.newBuilder().setKey("test/written"));
         }
         Request request = Request.newBuilder().setId(id).build();
-        var number = InvocationNumber.of(homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
+        var number = InvocationNumber.of(
+                homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
         homes.block(number, Blocked.newBuilder().setName("test/read").build());
         homes.age(HOME, Map.of(number.sequence(), age.toMillis()));
     }

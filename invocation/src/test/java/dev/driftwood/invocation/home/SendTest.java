@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends whose commands outlive their records. Each of them carries its function's only write. */
 class SendTest {
@@ -94,7 +94,10 @@ class SendTest {
         var retention = new Retention(Retention.SHORTEST);
         for (long second = 1; second <= 3 * retention.periodsKept(); second++) {
             // Other calls keep the gateway's stamp fresh.
-            send("other-" + second, NOON + 1000 * second).claim(FirstStep.newBuilder().setEnding(Ending.getDefaultInstance()).build());
+            send("other-" + second, NOON + 1000 * second)
+                    .claim(FirstStep.newBuilder()
+                            .setEnding(Ending.getDefaultInstance())
+                            .build());
             if (second == 1 || second == 1 + retention.length().toSeconds()) {
                 home.holdsUpCommands = second > 1;
                 send("id", NOON + 1000 * second).claim(WHOLE_CALL);

@@ -1,15 +1,15 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.cluster.map.KeyHash;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Five power cuts, each of which comes while an attempt at the same invocation runs, after its first write. */
 final class FatalOutages extends Simulation {
@@ -29,7 +29,11 @@ final class FatalOutages extends Simulation {
     }
 
     private String nameAt(ShardId shard) {
-        return IntStream.iterate(0, i -> i + 1).mapToObj(i -> "sim/" + i).filter(name -> network.shardOf(KeyHash.of(name)).equals(shard)).findFirst().orElseThrow();
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "sim/" + i)
+                .filter(name -> network.shardOf(KeyHash.of(name)).equals(shard))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override
@@ -40,7 +44,9 @@ final class FatalOutages extends Simulation {
         time.run();
 
         List<Entry> entries = record.check(_ -> healsAt);
-        assertThat(entries).allSatisfy(entry -> assertThat(entry.getEnding().getFault().getCode()).isIn("", "trap"));
+        assertThat(entries)
+                .allSatisfy(entry ->
+                        assertThat(entry.getEnding().getFault().getCode()).isIn("", "trap"));
         return entries;
     }
 
@@ -55,7 +61,9 @@ final class FatalOutages extends Simulation {
     }
 
     private void tick() {
-        if (outagesLeft > 0 && nodes[0].hasAttempts() && !store.appliedBy(RunRecord.nameOf(request)).isEmpty()) {
+        if (outagesLeft > 0
+                && nodes[0].hasAttempts()
+                && !store.appliedBy(RunRecord.nameOf(request)).isEmpty()) {
             outagesLeft--;
             healsAt = time.now() + OUTAGE.toNanos();
             network.takeDown(HOME, OUTAGE);

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import dev.driftwood.invocation.home.RetryPace;
-import dev.driftwood.invocation.home.Retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Budget;
@@ -31,6 +29,8 @@ import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
+import dev.driftwood.invocation.home.Retention;
+import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.ExcusedAttempts;
@@ -114,7 +114,15 @@ final class SimulatedNode implements Recovery.Runner {
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));
-        surroundings = new Recovery.Surroundings(homes, closing, breaker, this, new RetryPace(SimulatedCores.COUNT, world.time::now), _ -> {}, tasks, world.time::now);
+        surroundings = new Recovery.Surroundings(
+                homes,
+                closing,
+                breaker,
+                this,
+                new RetryPace(SimulatedCores.COUNT, world.time::now),
+                _ -> {},
+                tasks,
+                world.time::now);
     }
 
     boolean isAwake() {

@@ -1,13 +1,10 @@
 package dev.driftwood.invocation.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
-import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeat a seed with {@code -Dsimulation.first=SEED -Dsimulation.seeds=1}, or search further with more seeds. */
 class SimulationTest {
@@ -88,7 +88,10 @@ class SimulationTest {
 
     @Test
     void aClusterIsIdleInAnOutageApartFromTheExpiryOfRecords() {
-        runEach(9_100_000, 1, seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE, Duration.ofMinutes(10)));
+        runEach(
+                9_100_000,
+                1,
+                seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE, Duration.ofMinutes(10)));
     }
 
     /** In each, a long call is under way when the shard returns. */
@@ -100,24 +103,37 @@ class SimulationTest {
 
     @Test
     void shortOutagesOfAHomeDoNotAddUp() {
-        runEach(FIRST, Math.ceilDiv(SEEDS, 16), seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(4), false));
+        runEach(
+                FIRST,
+                Math.ceilDiv(SEEDS, 16),
+                seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(4), false));
     }
 
     @Test
     void whatHasWrittenIsFinishedAfterSilencesOfItsHomeThatOutlastThePromisedTime() {
-        runEach(FIRST, Math.ceilDiv(SEEDS, 16), seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(31), true));
+        runEach(
+                FIRST,
+                Math.ceilDiv(SEEDS, 16),
+                seed -> new RepeatedOutages(seed, Sabotage.NONE, Duration.ofSeconds(31), true));
     }
 
     @Test
-    @ExpectedToFail(issue = "An invocation that has written can run out of time while its home is silent", with = "is finished once its home is back")
+    @ExpectedToFail(
+            issue = "An invocation that has written can run out of time while its home is silent",
+            with = "is finished once its home is back")
     void whatHasWrittenIsFinishedAfterAnySilencesOfItsHome() {
         runEach(0, 1000, seed -> new RepeatedOutages(seed, Sabotage.NONE, RepeatedOutages.SHORTEST_OUTAGE, true));
     }
 
     @Test
-    @ExpectedToFail(issue = "An invocation that has written can run out of time while it waits to read", with = "is finished once its shards are back")
+    @ExpectedToFail(
+            issue = "An invocation that has written can run out of time while it waits to read",
+            with = "is finished once its shards are back")
     void whatHasWrittenIsFinishedHoweverLongItWaitedToRead() {
-        runEach(0, 2000, seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE).owingTimeSpentWaitingToRead());
+        runEach(
+                0,
+                2000,
+                seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE).owingTimeSpentWaitingToRead());
     }
 
     @Test

@@ -37,12 +37,15 @@ class SlowMajorityTest {
     private static final Duration ANSWER_TIME = Duration.ofSeconds(30);
 
     @Test
-    @ExpectedToFail(issue = "Two slow disks can keep invocations pending for over 30 s", with = "have no outcome after 30 s")
+    @ExpectedToFail(
+            issue = "Two slow disks can keep invocations pending for over 30 s",
+            with = "have no outcome after 30 s")
     void invocationsThatWriteToAShardWithTwoSlowDisksEndInTime() throws InterruptedException {
         ClusterFixture.assumeNetworkRights();
         LocalCluster cluster = LAB.start(ClusterSpec.of(6, 1).withRacks(3));
         DriftwoodClient client = cluster.node("c0").client();
-        byte[] append = Folders.readBytes(Objects.requireNonNull(Checkout.shippedFunctions().get("append")));
+        byte[] append = Folders.readBytes(
+                Objects.requireNonNull(Checkout.shippedFunctions().get("append")));
         Retrying.untilOk(PATIENCE, () -> client.createBucket("lab"));
         Retrying.untilOk(PATIENCE, () -> client.deploy("append", append));
         Retrying.untilEnded(PATIENCE, () -> client.invokeAs("first", "append", Map.of("key", LOG, "line", "first")));
@@ -56,7 +59,9 @@ class SlowMajorityTest {
         try {
             for (String id : ids) {
                 uploads.forEach(name -> Thread.startVirtualThread(() -> upload(client, name)));
-                if (client.submitAs(id, "append", Map.of("key", LOG, "line", id)).status() == 202) {
+                if (client.submitAs(id, "append", Map.of("key", LOG, "line", id))
+                                .status()
+                        == 202) {
                     accepted.add(id);
                 }
                 Thread.sleep(CALL_INTERVAL);

@@ -1,6 +1,5 @@
 package dev.driftwood.store.catalog;
 
-import dev.driftwood.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -137,7 +137,9 @@ class CatalogTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Keys and new calls are refused when most of the cluster is gone", with = "the catalog cannot be read")
+    @ExpectedToFail(
+            issue = "Keys and new calls are refused when most of the cluster is gone",
+            with = "the catalog cannot be read")
     void aKeyGoesOnWorkingAtANodeThatReachesOnlyAFewShards() {
         new Node().put("key", 1);
         awaitMirrors(1);
