@@ -20,5 +20,5 @@ is back, and then fetches from it. The note goes when the file is whole or delet
 
 ## Cost
 
-`objects/` has a new folder, `unheard/`. The returning node still deletes its files after `store.keep_replaced`, so one of those that made a note must be up, and still hold
-the shard, in that time. A note for a node that never returns stays on the disk.
+`objects/` has a new folder, `unheard/`. The returning node [keeps its files](380-a-returning-voter-did-not-wait-to-be-asked.md) only if one of those that made a note still holds
+the shard. A note for a node that never returns stays on the disk.

@@ -85,6 +85,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         shards = new Shards(groups, maps);
         upkeep = new Upkeep(
                 new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved),
+                transport,
                 puller,
                 meters);
         versions = new Versions(shards, new ReplicaLookUps(transport, maps, shards), heat, sixteenth);

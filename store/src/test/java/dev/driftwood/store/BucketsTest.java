@@ -4,6 +4,7 @@ import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.testing.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -188,6 +189,18 @@ class BucketsTest extends StoreScenario {
 
         assertThat(delete()).isEqualTo(BucketRemoval.NOT_EMPTY);
         assertWhole();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A revived shard can take a write to a deleted bucket", with = "the late write")
+    void aShardThatIsRevivedFromBeforeADeletionStillRefusesALateWrite() {
+        holdUpTheWriteWhile(() -> {
+            Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+            revival.run();
+        });
+
+        assertThat(outsider.store().write(PUT, deadline())).as("the late write").isEqualTo(NO_SUCH_BUCKET);
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.StoreException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RepairTest extends StoreScenario {
     private static final byte[] CONTENT = random(2 * MIB);
+    private static final Duration TIME_TO_SWEEP = Duration.ofSeconds(4);
 
     @Test
     void scrubbingMendsAFlippedBitWithOneChunk() throws IOException {
@@ -213,5 +215,84 @@ class RepairTest extends StoreScenario {
         eventually().until(() -> outsider.count("repaired.files") == 1);
         List.of(a, b, c).forEach(Node::kill);
         assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aReplacedVoterKeepsItsFilesWhileAHolderWaitsForThemOrIsSilent(@TempDir Path away) throws IOException {
+        Path sound = replaceTheVoterThatHasTheOnlySoundBlock(away);
+        outsider.store().close();
+
+        bringBack(sound, a, b, outsider);
+
+        eventually().during(TIME_TO_SWEEP).until(() -> c.files().size() == 1);
+        outsider.kill();
+        eventually().during(TIME_TO_SWEEP).until(() -> c.files().size() == 1);
+    }
+
+    @Test
+    void aReplacedVoterDropsItsFilesOnceItsBlockHasBeenFetched(@TempDir Path away) throws IOException {
+        bringBack(replaceTheVoterThatHasTheOnlySoundBlock(away), a, b, outsider);
+
+        eventually().until(() -> c.files().isEmpty());
+        assertThat(outsider.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A shard that moves on forgets who has its last sound block", with = "blocks fetched")
+    void aBlockThatOnlyAReplacedVoterHasOutlastsAnotherMove(@TempDir Path away) throws IOException {
+        Path sound = replaceTheVoterThatHasTheOnlySoundBlock(away);
+        Node next = rig.add("r2");
+        rig.setRoster(ids(a, b, outsider), next.id());
+        next.store().start();
+        eventually().until(next.groups()::mayBePromoted);
+        outsider.kill();
+
+        bringBack(sound, a, b, next);
+
+        eventually().until(() -> c.files().isEmpty());
+        assertThat(next.count("repaired.files")).as("files with all blocks fetched").isOne();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A file that has lost a block for good is not mended elsewhere", with = "the other block")
+    void aBlockThatIsLostEverywhereDoesNotKeepAnotherFromBeingMended() throws IOException {
+        putOnAllThree(CONTENT);
+        for (Node voter : List.of(a, b, c)) {
+            voter.flipBit(MIB);
+        }
+        a.flipBit(0);
+
+        a.store().start();
+
+        eventually().until(() -> a.count("repaired.bytes") > 0);
+        eventually().until(() -> a.meters().get("driftwood.store.wanted.files").gauge().value() == 0);
+        assertThat(Files.readAllBytes(a.files().getFirst().toPath())[0])
+                .as("the other block")
+                .isEqualTo(Files.readAllBytes(b.files().getFirst().toPath())[0]);
+    }
+
+    /** Returns where the sound file is kept meanwhile, so that its node can say nothing of it. */
+    private Path replaceTheVoterThatHasTheOnlySoundBlock(Path away) throws IOException {
+        putOnAllThree(CONTENT);
+        a.flipBit(MIB);
+        b.flipBit(MIB);
+        Path third = c.files().getFirst().toPath();
+        Path sound = Files.move(third, away.resolve("sound"));
+        Files.createDirectory(third);
+        rig.declareLost(c);
+        rig.setRoster(ids(a, b, c), outsider.id());
+        outsider.store().start();
+        eventually().until(outsider.groups()::mayBePromoted);
+        rig.setRoster(ids(a, b, outsider));
+        return sound;
+    }
+
+    private void bringBack(Path sound, Node... voters) throws IOException {
+        Path third = c.files().getFirst().toPath();
+        Files.delete(third);
+        Files.move(sound, third);
+        rig.declareReturned(c);
+        rig.setRoster(ids(voters));
+        c.store().start();
     }
 }

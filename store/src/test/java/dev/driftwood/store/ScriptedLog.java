@@ -55,8 +55,8 @@ final class ScriptedLog {
     }
 
     private final Machine machine = new ObjectMachine(new ObjectHeat(() -> 0));
-    private final MemoryTable tables = new MemoryTable();
-    private final MemoryTable table = tables.of(ObjectMachine.ID);
+    private MemoryTable tables = new MemoryTable();
+    private MemoryTable table = tables.of(ObjectMachine.ID);
     /** The catalog is outside the script. It has a table for each of its groups. */
     private final Map<Recipient, MemoryTable> catalog = new HashMap<>();
 
@@ -98,6 +98,17 @@ final class ScriptedLog {
     private synchronized void reviveMap(MemoryTable from) {
         catalog.put(GroupId.MAP, from);
         mapsEra = mapsEra.next();
+    }
+
+    /** The same for the shard. */
+    synchronized Runnable leaveAReplicaOfTheShardBehind() {
+        MemoryTable behind = tables.copy();
+        return () -> reviveShard(behind);
+    }
+
+    private synchronized void reviveShard(MemoryTable from) {
+        tables = from;
+        table = from.of(ObjectMachine.ID);
     }
 
     synchronized Roster roster() {

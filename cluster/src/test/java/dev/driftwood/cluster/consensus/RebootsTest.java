@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -66,6 +67,25 @@ class RebootsTest {
             cluster.node(3).stop();
 
             assertThatCode(() -> leader.append("second", Duration.ofSeconds(2))).isInstanceOf(GroupFailure.class);
+        }
+    }
+
+    @Test
+    void aSoleVoterShowsNoReaderAWriteThatItsWitnessesHaveNotHeardOf() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            Node voter = cluster.node(0);
+            Node witness = cluster.startAnother();
+            cluster.foundAnotherShard(witness);
+            cluster.runUntil(() -> voter.witnesses().contains(witness.id()));
+            cluster.settle();
+            voter.save("first");
+            witness.stop();
+
+            assertThatCode(() -> voter.append("second", LIMBO)).isInstanceOf(GroupFailure.class);
+
+            assertThat(answerOf(voter)).doesNotContain("second");
+            witness.start();
+            assertThat(voter.items()).contains("first");
         }
     }
 
@@ -199,6 +219,14 @@ class RebootsTest {
         cluster.spreadShardsOverFourNodes();
         cluster.settle();
         return cluster;
+    }
+
+    private static String answerOf(Node node) {
+        try {
+            return node.query(ByteString.EMPTY, LIMBO);
+        } catch (NotApplied _) {
+            return "";
+        }
     }
 
     private static void restore(Node node, Path copy) throws IOException {

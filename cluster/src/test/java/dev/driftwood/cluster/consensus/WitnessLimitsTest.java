@@ -102,6 +102,26 @@ class WitnessLimitsTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(issue = "A backup of a cluster of one is not caught with its old settings", with = "what was saved")
+    void aBackupFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            first.save("first");
+            first.stop();
+            Path disk = copy(first.folder, folder.resolve("copy"));
+            cluster.want(first.start(), cluster.startAnother(), cluster.startAnother());
+            cluster.settle();
+            first.save("second");
+            cluster.cutPower();
+
+            restore(first, disk);
+
+            assertThat(first.start().items()).as("what was saved").contains("second");
+        }
+    }
+
     private TestCluster fourNodes() throws IOException {
         var cluster = new TestCluster(folder, 4);
         cluster.spreadShardsOverFourNodes();

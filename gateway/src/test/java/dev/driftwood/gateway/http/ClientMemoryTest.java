@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -190,6 +191,23 @@ class ClientMemoryTest {
 
         assertThat(received.refCnt()).isZero();
         inbox.discard();
+    }
+
+    /** The room that it gives back is of no use to it as a stranger, which stands in for losing that room to another. */
+    @Test
+    @ExpectedToFail(issue = "A reply can escape the budget for clients", with = "bytes charged")
+    void whatAConnectionStillHoldsStaysChargedWhenItReleasesTheRest() {
+        Budget budget = Budget.forClients("held", 256 * KIB, 64 * KIB);
+        var client = new Client(new EmbeddedChannel(), budget, LONG);
+        client.setStranger(false);
+        assertThat(client.hold(128 * KIB)).isTrue();
+        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(72 * KIB)).isTrue();
+        long chargedToTheOther = budget.bytesUsedByStrangers();
+        client.setStranger(true);
+
+        client.release(64 * KIB);
+
+        assertThat(budget.usedBytes()).as("bytes charged").isGreaterThan(chargedToTheOther);
     }
 
     @Test

@@ -40,11 +40,11 @@ final class Fetcher {
     private final Counter files;
     private final Counter bytes;
 
-    Fetcher(Upkeep.Node node, Puller puller, MeterRegistry meters) {
+    Fetcher(Upkeep.Node node, Puller puller, UnheardVoters unheard, MeterRegistry meters) {
         this.shards = node.shards();
         this.shelf = node.shelf();
         this.puller = puller;
-        this.unheard = new UnheardVoters(node.settings().folder().resolve("unheard"));
+        this.unheard = unheard;
         this.throttle = new Throttle(node.settings().repairBytesPerSecond());
         this.files = Count.REPAIRED_FILES.in(meters);
         this.bytes = Count.REPAIRED_BYTES.in(meters);

@@ -35,6 +35,7 @@ final class Sweeper implements Chore.Round {
     private static final int REST_PER_WORK = 50;
 
     private final Upkeep.Node node;
+    private final AwaitedFiles awaited;
     private final Counter collected;
 
     /** For each range that this pass has found files of but no replica: the hashes whose files may go, if any. */
@@ -45,8 +46,9 @@ final class Sweeper implements Chore.Round {
     /** @param disowned the range of a shard that, after the doubt began, did not name this node */
     private record Departure(Custody.Doubt doubt, HashRange disowned) {}
 
-    Sweeper(Upkeep.Node node, MeterRegistry meters) {
+    Sweeper(Upkeep.Node node, AwaitedFiles awaited, MeterRegistry meters) {
         this.node = node;
+        this.awaited = awaited;
         this.collected = Count.COLLECTED.in(meters);
     }
 
@@ -88,7 +90,7 @@ final class Sweeper implements Chore.Round {
         waitingNanos += System.nanoTime() - start;
     }
 
-    /** The files stay for a while, for readers with old maps and in case this node is asked back. */
+    /** The files stay for a while, for readers with old maps and in case this node is asked back, and until no voter waits for them. */
     private Optional<Departure> departureFrom(HashRange range) {
         Custody.Doubt doubt = node.custody().doubt(range);
         if (System.nanoTime() - doubt.sinceNanos()
@@ -98,7 +100,8 @@ final class Sweeper implements Chore.Round {
         var first = new KeyHash(range.first());
         try {
             Shards.Status status = node.shards().status(first, Deadline.after(QUERY_PATIENCE));
-            if (!status.roster().names(node.self())) {
+            if (!status.roster().names(node.self())
+                    && !awaited.mayBeAwaited(status.range(), status.roster(), Deadline.after(QUERY_PATIENCE))) {
                 log.info(
                         "Deleting the files of {}, which has left this node",
                         node.shards().of(first));

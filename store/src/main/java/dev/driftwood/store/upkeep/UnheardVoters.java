@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * Notes of the files that were done without while a voter was declared lost. That voter may only be cut off, and have the
- * last sound copy, which it deletes a while after it has returned and learnt that it was replaced. Thread-safe.
+ * last sound copy, which it keeps for as long as a voter has a note of it. Thread-safe.
  *
  * <pre>
  * unheard/NODE/UUID   a StoredFile that this node has yet to be asked for

@@ -1,5 +1,6 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.identity.NodeId;
@@ -71,9 +72,12 @@ public final class Upkeep implements Losses, AutoCloseable {
         }
     }
 
-    public Upkeep(Node node, Puller puller, MeterRegistry meters) {
+    public Upkeep(Node node, Transport transport, Puller puller, MeterRegistry meters) {
+        var unheard = new UnheardVoters(node.settings().folder().resolve("unheard"));
+        var awaited = new AwaitedFiles(transport, unheard);
+        awaited.serve();
         this.node = node;
-        this.fetcher = new Fetcher(node, puller, meters);
+        this.fetcher = new Fetcher(node, puller, unheard, meters);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
@@ -86,7 +90,7 @@ public final class Upkeep implements Losses, AutoCloseable {
                         scrubLookInterval(node.settings()),
                         unlessStarved(new Scrubber(node, this, meters))),
                 new Chore(
-                        "store-sweep", Clockwork.periodFor(node.settings()), unlessStarved(new Sweeper(node, meters))));
+                        "store-sweep", Clockwork.periodFor(node.settings()), unlessStarved(new Sweeper(node, awaited, meters))));
     }
 
     public void start() {

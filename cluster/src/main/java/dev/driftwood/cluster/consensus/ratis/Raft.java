@@ -143,6 +143,14 @@ public final class Raft implements AutoCloseable {
                 standing.acknowledge(term, division.getRaftLog().getLastCommittedIndex()));
     }
 
+    /** Whether it leads, and its witnesses have heard of all that it has committed. */
+    public boolean awaitCommitsTold(Deadline deadline) {
+        return leadership
+                .commitAsLeader()
+                .filter(commit -> standing.awaitTold(commit.term(), commit.index(), deadline))
+                .isPresent();
+    }
+
     public Optional<NodeId> leader() {
         RaftPeerId peer = info.getLeaderId();
         if (peer == null) {

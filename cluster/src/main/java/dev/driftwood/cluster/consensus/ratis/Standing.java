@@ -131,6 +131,13 @@ final class Standing {
         return promise.isPresent() && host.witnesses().awaitWitnessed(promise.get());
     }
 
+    /** Whether its witnesses have heard of its entries up to {@code index}. */
+    boolean awaitTold(long term, long index, Deadline deadline) {
+        return acknowledge(term, index)
+                .filter(promise -> host.witnesses().awaitTold(promise, deadline))
+                .isPresent();
+    }
+
     /** Whether its vote in {@code term} may count now. */
     boolean awaitVoteWitnessed(long term) {
         Progress promise = progress();

@@ -154,6 +154,11 @@ public final class LocalReplica implements Replica {
         return barrier.pass(deadline);
     }
 
+    /** Whether what has been read here may be shown. A sole voter applies an entry before its witnesses hear of it. */
+    public boolean mayShowWhatWasRead(Deadline deadline) {
+        return state.context().roster().voters().size() != 1 || raft.awaitCommitsTold(deadline);
+    }
+
     boolean handOver(NodeId successor) {
         return proposer.betweenEntries(() -> raft.leadership().handOver(successor));
     }

@@ -88,12 +88,14 @@ public final class Witnesses implements AutoCloseable {
 
     /** Whether others may now rely on what a replica has synced. It waits for the round that tells of it. */
     public boolean awaitWitnessed(Progress synced) {
+        return awaitTold(synced, Deadline.after(LONGEST_WAIT_FOR_A_PROMISE)) && awaitVouchedFor();
+    }
+
+    /** Whether a round has told of it, however long ago. */
+    public boolean awaitTold(Progress synced, Deadline deadline) {
         long round = protocol.promise(synced);
         return Alarms.awaitUntil(
-                        () -> protocol.isConfirmed(round),
-                        protocol::nextConfirmation,
-                        Deadline.after(LONGEST_WAIT_FOR_A_PROMISE))
-                && awaitVouchedFor();
+                () -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline.atMost(LONGEST_WAIT_FOR_A_PROMISE));
     }
 
     public boolean isVouchedFor() {
