@@ -4,7 +4,6 @@ import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.testing.ExpectedToFail;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -24,6 +23,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;

@@ -6,11 +6,11 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -250,7 +250,9 @@ class RepairTest extends StoreScenario {
         bringBack(sound, a, b, next);
 
         eventually().until(() -> c.files().isEmpty());
-        assertThat(next.count("repaired.files")).as("files with all blocks fetched").isOne();
+        assertThat(next.count("repaired.files"))
+                .as("files with all blocks fetched")
+                .isOne();
     }
 
     @Test
@@ -265,7 +267,9 @@ class RepairTest extends StoreScenario {
         a.store().start();
 
         eventually().until(() -> a.count("repaired.bytes") > 0);
-        eventually().until(() -> a.meters().get("driftwood.store.wanted.files").gauge().value() == 0);
+        eventually()
+                .until(() ->
+                        a.meters().get("driftwood.store.wanted.files").gauge().value() == 0);
         assertThat(Files.readAllBytes(a.files().getFirst().toPath())[0])
                 .as("the other block")
                 .isEqualTo(Files.readAllBytes(b.files().getFirst().toPath())[0]);

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.testing.ExpectedToFail;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.testing.ExpectedToFail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -201,7 +201,8 @@ class ClientMemoryTest {
         var client = new Client(new EmbeddedChannel(), budget, LONG);
         client.setStranger(false);
         assertThat(client.hold(128 * KIB)).isTrue();
-        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(72 * KIB)).isTrue();
+        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(72 * KIB))
+                .isTrue();
         long chargedToTheOther = budget.bytesUsedByStrangers();
         client.setStranger(true);
 

@@ -1,10 +1,10 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.store.StoreSettings;
 import dev.driftwood.store.file.Custody;
 import dev.driftwood.store.file.DamagedFileException;
@@ -90,7 +90,9 @@ public final class Upkeep implements Losses, AutoCloseable {
                         scrubLookInterval(node.settings()),
                         unlessStarved(new Scrubber(node, this, meters))),
                 new Chore(
-                        "store-sweep", Clockwork.periodFor(node.settings()), unlessStarved(new Sweeper(node, awaited, meters))));
+                        "store-sweep",
+                        Clockwork.periodFor(node.settings()),
+                        unlessStarved(new Sweeper(node, awaited, meters))));
     }
 
     public void start() {

@@ -95,7 +95,9 @@ public final class Witnesses implements AutoCloseable {
     public boolean awaitTold(Progress synced, Deadline deadline) {
         long round = protocol.promise(synced);
         return Alarms.awaitUntil(
-                () -> protocol.isConfirmed(round), protocol::nextConfirmation, deadline.atMost(LONGEST_WAIT_FOR_A_PROMISE));
+                () -> protocol.isConfirmed(round),
+                protocol::nextConfirmation,
+                deadline.atMost(LONGEST_WAIT_FOR_A_PROMISE));
     }
 
     public boolean isVouchedFor() {
