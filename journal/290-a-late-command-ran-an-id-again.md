@@ -1,4 +1,4 @@
-# 290. A command that arrived after its id's record had expired ran the call again
+# A command that arrived after its id's record had expired ran the call again
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 291. A closed connection delivered its requests much later
+# A closed connection delivered its requests much later
 
 ## How it showed
 

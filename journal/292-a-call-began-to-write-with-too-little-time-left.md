@@ -1,4 +1,4 @@
-# 292. After an outage, a call began to write with too little time left
+# After an outage, a call began to write with too little time left
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 293. Retries after an outage made other calls late
+# Retries after an outage made other calls late
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 294. A node took 11 s to notice a silent shard, and stranded calls between two writes
+# A node took 11 s to notice a silent shard, and stranded calls between two writes
 
 ## How it showed
 

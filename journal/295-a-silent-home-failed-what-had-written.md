@@ -1,4 +1,4 @@
-# 295. A silent home failed invocations that had written
+# A silent home failed invocations that had written
 
 ## How it showed
 

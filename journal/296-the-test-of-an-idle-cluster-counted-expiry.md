@@ -1,4 +1,4 @@
-# 296. The test of an idle cluster took the expiry of records for waiting
+# The test of an idle cluster took the expiry of records for waiting
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 297. Two slow disks keep accepted invocations pending (open)
+# Two slow disks keep accepted invocations pending (open)
 
 ## How it showed
 

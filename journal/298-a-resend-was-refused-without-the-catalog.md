@@ -1,4 +1,4 @@
-# 298. A healthy home's outcome was refused while the catalog was out of reach
+# A healthy home's outcome was refused while the catalog was out of reach
 
 ## How it showed
 

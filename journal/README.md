@@ -268,6 +268,15 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 
 | | The bug |
 |---|---|
+| [290](290-a-late-command-ran-an-id-again.md) | A command that arrived after its id's record had expired ran the call again |
+| [291](291-a-closed-connection-delivered-its-requests-much-later.md) | A closed connection delivered its requests much later |
+| [292](292-a-call-began-to-write-with-too-little-time-left.md) | After an outage, a call began to write with too little time left |
+| [293](293-retries-after-an-outage-made-other-calls-late.md) | Retries after an outage made other calls late |
+| [294](294-a-node-took-11-s-to-notice-a-silent-shard.md) | A node took 11 s to notice a silent shard, and stranded calls between two writes |
+| [295](295-a-silent-home-failed-what-had-written.md) | A silent home failed invocations that had written |
+| [296](296-the-test-of-an-idle-cluster-counted-expiry.md) | The test of an idle cluster took the expiry of records for waiting |
+| [297](297-two-slow-disks-keep-invocations-pending.md) | Two slow disks keep accepted invocations pending (open) |
+| [298](298-a-resend-was-refused-without-the-catalog.md) | A healthy home's outcome was refused while the catalog was out of reach |
 | [330](330-a-failure-listed-eight-writes.md) | A trigger's failure listed only eight writes |
 | [331](331-a-triggered-invocation-ran-for-minutes.md) | A triggered invocation could run for four minutes |
 | [332](332-a-trigger-stopped-at-128-waiting-events.md) | A trigger stopped once 128 events waited |
