@@ -1,4 +1,4 @@
-# 380. A returning voter deleted the last sound block before it was asked for it
+# A returning voter deleted the last sound block before it was asked for it
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 381. A backup of a cluster of one is not caught if its settings are restored too
+# A backup of a cluster of one is not caught if its settings are restored too
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 382. A sole voter showed a reader a write before it was witnessed
+# A sole voter showed a reader a write before it was witnessed
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 383. A file that has lost a block for good is not mended elsewhere
+# A file that has lost a block for good is not mended elsewhere
 
 ## How it showed
 

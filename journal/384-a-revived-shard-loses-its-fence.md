@@ -1,4 +1,4 @@
-# 384. A revived shard can take a write to a deleted bucket
+# A revived shard can take a write to a deleted bucket
 
 ## How it showed
 

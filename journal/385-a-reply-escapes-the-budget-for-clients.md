@@ -1,4 +1,4 @@
-# 385. A reply can escape the budget for clients
+# A reply can escape the budget for clients
 
 ## How it showed
 

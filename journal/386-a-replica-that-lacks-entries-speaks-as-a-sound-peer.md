@@ -1,4 +1,4 @@
-# 386. A replica that lacks entries speaks as a sound peer
+# A replica that lacks entries speaks as a sound peer
 
 ## How it showed
 

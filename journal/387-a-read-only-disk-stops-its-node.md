@@ -1,4 +1,4 @@
-# 387. A read-only disk stops its node
+# A read-only disk stops its node
 
 ## How it showed
 

@@ -202,6 +202,14 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [345](345-a-replaced-voter-deleted-the-last-sound-copy.md) | A replaced voter returned with the last sound copy of a block, and deleted it |
 | [346](346-a-revival-was-taken-for-a-fork.md) | A revival was taken for a fork, and stopped the last copy's node |
 | [347](347-a-configuration-was-missed-while-it-was-put-back.md) | A node could stop for a configuration that was just being put back |
+| [380](380-a-returning-voter-did-not-wait-to-be-asked.md) | A returning voter deleted the last sound block before it was asked for it |
+| [381](381-a-backup-of-a-cluster-of-one-with-its-old-settings.md) | A backup of a cluster of one is not caught if its settings are restored too |
+| [382](382-a-sole-voter-showed-an-unwitnessed-write.md) | A sole voter showed a reader a write before it was witnessed |
+| [383](383-a-file-with-a-lost-block-is-not-mended.md) | A file that has lost a block for good is not mended elsewhere |
+| [384](384-a-revived-shard-loses-its-fence.md) | A revived shard can take a write to a deleted bucket |
+| [385](385-a-reply-escapes-the-budget-for-clients.md) | A reply can escape the budget for clients |
+| [386](386-a-replica-that-lacks-entries-speaks-as-a-sound-peer.md) | A replica that lacks entries speaks as a sound peer |
+| [387](387-a-read-only-disk-stops-its-node.md) | A read-only disk stops its node |
 
 ### Continuations, files and the sandbox
 

@@ -60,7 +60,7 @@ final class FormatDefinitions {
             "invocation.rendition.RenditionFile#.*",
             "invocation.rendition.RenditionId#.*",
             "gateway.auth.Credentials#derive",
-            "gateway.s3.Staging#partName|idPrefixAt");
+            "gateway.s3.Staging#partName|format");
 
     /** What is under these packages is made afresh by each process, or never leaves it. */
     private static final Pattern NOT_STORED =
