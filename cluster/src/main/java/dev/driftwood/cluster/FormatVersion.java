@@ -41,7 +41,9 @@ public enum FormatVersion {
     V28("d2619c028a29", "Nodes excuse attempts that stopped at a silent shard"),
     V29("b141f2c5f6f2", "A home that has restarted sets the ages of its invocations back"),
     V30("cbc104180bc8", "A follower relays the command of a node that cannot reach the leader"),
-    V31("63a9a3502d49", "Witnessed commits, vote files, digests of entries, fences of buckets, endings of uploads, locks, and stamps from homes"),
+    V31(
+            "63a9a3502d49",
+            "Witnessed commits, vote files, digests of entries, fences of buckets, endings of uploads, locks, and stamps from homes"),
     ;
 
     private final String fingerprint;
