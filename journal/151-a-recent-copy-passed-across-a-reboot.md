@@ -28,7 +28,15 @@ Small puts on four nodes that shared four cores, on a busy host, one run each:
 | 16 | 696 a second | 368 a second |
 | 64 | 1,289 a second, 2.6 ms of CPU each | 620 a second, 5.9 ms of CPU each |
 
-After that, a round was sent only to the quickest write quorum, and a busy node was made to leave up to 15 ms between rounds. That was not measured. The figures for writes in the other documents are from before this change. A witness that dies now holds commits up once, for 0.1 s, and an island of two stops at once and not after 4 s.
+After that, a round was sent only to the quickest write quorum, and a busy node was made to leave up to 15 ms between rounds. Then commit 08658b4b, which has
+the other fixes too, was compared with a3979d73 on a quiet machine, alternately and three times each. These are the medians and ranges for puts of 1 KiB in a closed loop, on three nodes of four cores with one disk:
+
+| Writers | Before | After |
+|---|---|---|
+| 1 | 546 a second (535 to 558), 1.8 ms each | 266 a second (259 to 292), 3.7 ms each |
+| 32 | 6,342 a second (6,077 to 6,670), 4.5 ms each | 3,206 a second (3,189 to 3,377), 9.7 ms each |
+
+The figures for writes in the other documents are from before this change. A witness that dies now holds commits up once, for 0.1 s, and an island of two stops at once and not after 4 s.
 
 ## What was tried against it
 
