@@ -86,6 +86,20 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 new BatchingPolicy(transport.lag()::recent));
     }
 
+    /** For a node that is given its maps, and so has no seeds. */
+    RatisGroups(
+            Identity identity,
+            Transport transport,
+            MapCache maps,
+            Liveness liveness,
+            MeterRegistry metrics,
+            long memoryBytes,
+            long diskReserveBytes,
+            BatchingPolicy batching)
+            throws IOException {
+        this(identity, transport, maps, List.of(), liveness, metrics, memoryBytes, diskReserveBytes, batching);
+    }
+
     RatisGroups(
             Identity identity,
             Transport transport,
