@@ -260,6 +260,95 @@ static void copy_a_stale_read(void) {
   CHECK(rmdir("/b/lock") == 0);
 }
 
+static const char *read_stale_under(const char *folder) {
+  static char text[20];
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir(folder, 0777) == 0 && read(file, text, sizeof text - 1) > 0);
+  return text;
+}
+
+static void copy_a_stale_read_after_unlocking(void) {
+  const char *text = read_stale_under("/b/lock");
+  CHECK(rmdir("/b/lock") == 0);
+  put("/b/out", text);
+}
+
+static void copy_a_stale_read_through_the_sdk(void) { dw_put("b/out", read_stale_under("/b/lock"), 3, NULL); }
+
+static void copy_a_stale_read_to_a_new_file(void) {
+  const char *text = read_stale_under("/b/lock");
+  CHECK(write(open("/b/out", O_WRONLY | O_CREAT | O_EXCL), text, 3) == 3);
+}
+
+static void copy_a_stale_read_by_renaming_the_lock(void) {
+  char text[20];
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  int lock = open("/b/out.lock", O_WRONLY | O_CREAT | O_EXCL), length = read(file, text, sizeof text);
+  CHECK(write(lock, text, length) == length && close(lock) == 0 && rename("/b/out.lock", "/b/out") == 0);
+}
+
+static dw_bytes read_in_a_task(size_t index, void *file) {
+  static char text[20];
+  return (dw_bytes){(void *)text, pread(*(int *)file, text, sizeof text, index)};
+}
+
+static void copy_a_stale_read_of_a_task(void) {
+  int file = open("/b/data", O_RDONLY);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  dw_bytes *read = dw_fork(1, read_in_a_task, &file);
+  dw_put("b/out", read->bytes, read->length, NULL);
+}
+
+static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
+
+static void only_read_under_a_lock(void) {
+  CHECK(strcmp(read_stale_under("/b/lock"), "old") == 0 && rmdir("/b/lock") == 0);
+}
+
+static void write_half(void) { CHECK(write(open("/b/data", O_WRONLY | O_TRUNC), "ha", 2) == 2); }
+
+static void fail_after_removing_anothers_folder(void) {
+  write_half();
+  CHECK(rmdir("/b/earlier") == 0);
+  abort();
+}
+
+static void fail_after_failing_to_remove_a_folder(void) {
+  CHECK(mkdir("/b/work", 0777) == 0);
+  put("/b/work/file", "");
+  write_half();
+  FAILS(rmdir("/b/work"), ENOTEMPTY);
+  abort();
+}
+
+static void fail_after_renaming_a_temporary_file(void) {
+  write_half();
+  CHECK(close(open("/b/temporary", O_WRONLY | O_CREAT | O_EXCL)) == 0 && rename("/b/temporary", "/b/out") == 0);
+  abort();
+}
+
+static void fail_after_releasing_the_lock_of_a_write(void) {
+  CHECK(mkdir("/b/work", 0777) == 0);
+  write_half();
+  CHECK(rmdir("/b/work") == 0);
+  abort();
+}
+
+static void fail_while_writing_a_new_file(void) {
+  CHECK(write(open("/b/out", O_WRONLY | O_CREAT | O_EXCL), "ha", 2) == 2 && stat("/b/data", &facts) == 0);
+  abort();
+}
+
+static void replace_under_anothers_folder(void) {
+  get("/b/data");
+  write_half();
+  CHECK(rmdir("/b/earlier") == 0);
+  let_another_write();
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -455,6 +544,12 @@ int main(int argc, char **argv) {
                CASE(edit_after_renaming), CASE(edit_around_an_own_append), CASE(read_across_a_lock),
                CASE(replace_without_a_lock), CASE(fail_under_a_lock), CASE(fail_after_saving_under_a_lock),
                CASE(fail_after_releasing_another_lock), CASE(fail_after_removing_a_folder), CASE(copy_a_stale_read),
+               CASE(copy_a_stale_read_after_unlocking), CASE(copy_a_stale_read_through_the_sdk),
+               CASE(copy_a_stale_read_to_a_new_file), CASE(copy_a_stale_read_by_renaming_the_lock),
+               CASE(copy_a_stale_read_of_a_task), CASE(fill_a_new_folder), CASE(only_read_under_a_lock),
+               CASE(fail_after_removing_anothers_folder), CASE(fail_after_failing_to_remove_a_folder),
+               CASE(fail_after_renaming_a_temporary_file), CASE(fail_after_releasing_the_lock_of_a_write),
+               CASE(fail_while_writing_a_new_file), CASE(replace_under_anothers_folder),
                CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
                CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

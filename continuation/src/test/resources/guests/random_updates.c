@@ -6,6 +6,9 @@
  *   folder, file, sdk   how it locks. Some increments are made in place without the lock
  *   append              it locks with a folder, and appends the next number
  *   waiting             it locks with a folder and reads nothing that it opened only for reading before, so it must succeed
+ *
+ * It may keep a report open, which begins with "(" and is whole once it ends with ")".
+ * Under the lock it may copy the counter to /b/copy before it raises it.
  */
 #include <driftwood.h>
 #include <fcntl.h>
@@ -18,7 +21,7 @@ enum { DIGITS = 8, TRIES = 300 };
 
 static uint64_t state;
 static const char *seed, *ways;
-static int shared = -1, reader = -1;
+static int shared = -1, reader = -1, report = -1;
 
 static int below(int limit) {
   state = state * 6364136223846793005u + 1442695040888963407u;
@@ -91,6 +94,10 @@ static void increment_under_the_lock(void) {
   const char *next = next_after(*in);
   if (below(3) == 0) CHECK(close(*in) == 0), *in = -1;
   distract();
+  if (below(3) == 0) {
+    int copy = open("/b/copy", O_WRONLY | O_CREAT | O_TRUNC);
+    CHECK(dprintf(copy, "%08d", atoi(next) - 1) == DIGITS && close(copy) == 0);
+  }
   char temporary[60];
   strcpy(temporary, below(2) ? fresh_name() : "/tmp/next");
   int way = is("append") ? 0 : 1 + below(is("file") ? 5 : 4);
@@ -129,8 +136,14 @@ static void increment_in_place(void) {
 int main(int argc, char **argv) {
   if (argc != 3) return 2;
   state = strtoull(seed = argv[1], NULL, 10), ways = argv[2];
+  if (below(2)) {
+    char name[60];
+    sprintf(name, "/b/report-%s", seed);
+    CHECK(write(report = open(name, O_WRONLY | O_CREAT | O_TRUNC), "(", 1) == 1);
+  }
   for (int left = 1 + below(3); left > 0; left--) {
     below(4) == 0 && !is("append") && !is("waiting") ? increment_in_place() : increment_under_the_lock();
     putchar('+');
   }
+  if (report >= 0) CHECK(write(report, ")", 1) == 1);
 }

@@ -132,10 +132,10 @@ final class BucketFileSystem implements FileSystem {
         if (!isKey(name)) {
             throw new Errno.Raised(isFolder(name) ? Errno.BUSY : Errno.NO_ENTRY);
         }
-        environment.locks.beforeRelease(name + "/");
         FolderStatus folder = environment.lookUps.folder(name);
         Errno.require(!folder.hasEntries() && localNamesIn(name).isEmpty(), Errno.NOT_EMPTY);
         if (folder.markerVersion() > 0) {
+            environment.locks.beforeRelease(name + "/");
             var delete = new Effect.Delete(name + "/", new Condition.IfVersion(folder.markerVersion()));
             Errno.require(environment.effects.perform(delete) instanceof Answer.Written, Errno.NO_ENTRY);
         } else if (!emptiedFolders.contains(name)) {
@@ -151,7 +151,6 @@ final class BucketFileSystem implements FileSystem {
     /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */
     @Override
     public void rename(String name, Namespace.Location target) {
-        environment.locks.beforeRelease(name);
         Inode unsaved = environment.inodes.unsavedAt(name);
         for (Inode inode : environment.inodes.storedAt(name)) {
             if (inode.hasUnsavedChanges() && (inode.dependsOnStoredVersion() || !inode.equals(unsaved))) {
@@ -170,6 +169,7 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(!target.mustBeFolder(), Errno.NOT_DIRECTORY);
         Errno.require(isKey(target.name()), Errno.IS_DIRECTORY);
         if (!name.equals(target.name())) {
+            environment.locks.beforeRelease(name);
             move(name, unsaved, old, target.name());
         }
     }
@@ -208,6 +208,7 @@ final class BucketFileSystem implements FileSystem {
     }
 
     private void deleteObject(String key) {
+        environment.locks.beforeDeleting(key);
         Condition condition =
                 environment.reads.readUnderLock(key).map(Pin::isCurrent).orElseGet(Condition.Always::new);
         if (environment.effects.perform(new Effect.Delete(key, condition)) instanceof Answer.ConditionFailed) {
@@ -305,6 +306,7 @@ final class BucketFileSystem implements FileSystem {
                 .setName(key)
                 .setChange(change)
                 .setExclusive(mode.exclusive())
+                .setLocksAtChange(environment.locks.taken())
                 .setPinned(change == Change.CREATED)
                 .setModified(now)
                 .setAccessed(now)

@@ -100,6 +100,10 @@ final class Descriptors {
         return files().stream().anyMatch(file -> file.isWritable && file.inode.equals(inode));
     }
 
+    boolean onlyAppendTo(Inode inode) {
+        return files().stream().allMatch(file -> !file.isWritable || !file.inode.equals(inode) || file.appends());
+    }
+
     /** A scratch folder has been renamed, and descriptors that are open on it or below it stay with it. */
     void followRename(String oldName, String newName) {
         for (Descriptor descriptor : open.values()) {

@@ -35,6 +35,7 @@ public final class Environment {
     final WriteBehind writeBehind;
     final Locks locks;
     final ReadSet reads;
+    final StaleReads staleReads;
     final LookUps lookUps;
     final Namespace namespace;
     final ProcessInputs process;
@@ -73,8 +74,9 @@ public final class Environment {
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
-        this.locks = new Locks(this, owned.getLocksList());
+        this.locks = new Locks(this, owned.getLocks());
         this.reads = new ReadSet(this, owned.getReadsList());
+        this.staleReads = new StaleReads(this, owned.getStaleReads());
         this.lookUps = new LookUps(this, owned.getLookUpsList());
         this.namespace = new Namespace(this, owned.getNamespace());
         this.process = new ProcessInputs(arguments, looks, owned.getStdinPosition());
@@ -115,8 +117,9 @@ public final class Environment {
                 .setStdinPosition(process.inputPosition())
                 .addAllInodes(inodes.toWire())
                 .setWriteBehind(writeBehind.toWire())
-                .addAllLocks(locks.toWire())
+                .setLocks(locks.toWire())
                 .addAllReads(reads.toWire())
+                .setStaleReads(staleReads.toWire())
                 .setNamespace(namespace.toWire())
                 .addAllLookUps(lookUps.toWire())
                 .setStdout(stdout.copy())

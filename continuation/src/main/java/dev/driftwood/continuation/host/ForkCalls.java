@@ -31,6 +31,7 @@ final class ForkCalls {
         }
         Struct lengths = environment.memory.struct(call.u32(1), call.u32(0) * Integer.BYTES);
         environment.writeBehind.beforeEffect(null);
+        environment.inodes.stored().forEach(inode -> inode.suspectIfPinnedBeforeLock(environment));
         environment.joined.free();
         Answer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
         if (answer instanceof Answer.Task task) {

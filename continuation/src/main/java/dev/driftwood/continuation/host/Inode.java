@@ -34,6 +34,9 @@ final class Inode {
     /** It was created with {@code O_EXCL}, and the store does not know yet. */
     boolean isExclusive;
 
+    /** How many locks the run had {@linkplain Locks#taken taken} when it last changed this. */
+    int locksAtChange;
+
     FileTime modified;
     FileTime accessed;
 
@@ -49,6 +52,9 @@ final class Inode {
     /** The object's size when this file was first pinned, not counting what had been appended here by then. */
     private long firstSize;
 
+    /** The version that the run had read when it began to replace the file, or zero. */
+    private long replacedVersion;
+
     Inode(InodeState state, Reservation reservation) {
         scratchNumber = state.getScratchNumber();
         name = state.getName();
@@ -59,6 +65,8 @@ final class Inode {
         accessed = state.getAccessed();
         change = state.getChange();
         firstSize = state.getFirstSize();
+        locksAtChange = state.getLocksAtChange();
+        replacedVersion = state.getReplacedVersion();
         wasPinnedBeforeLock = state.getPinnedBeforeLock();
         pin = state.getPinned() ? new Pin(name, state.getVersion(), state.getSize()) : null;
         Environment.requireSound(
@@ -84,6 +92,8 @@ final class Inode {
                 .setAccessed(accessed)
                 .setChange(change)
                 .setFirstSize(firstSize)
+                .setLocksAtChange(locksAtChange)
+                .setReplacedVersion(replacedVersion)
                 .setPinnedBeforeLock(wasPinnedBeforeLock)
                 .setDraft(draft.copy());
         if (pin != null) {
@@ -195,7 +205,7 @@ final class Inode {
     void resize(Environment environment, long size) {
         beginEditing(environment, size, size);
         draft.resize(size);
-        modified = environment.entropy.stamp();
+        noteChange(environment);
     }
 
     /** As {@code O_TRUNC} does. */
@@ -208,11 +218,22 @@ final class Inode {
         if (required.isPresent()) {
             change = Change.EDITED;
             pin = required.get();
+            wasPinnedBeforeLock = false;
         } else {
+            replacedVersion = change == Change.REPLACED ? replacedVersion : environment.reads.versionRead(name);
             change = Change.REPLACED;
             environment.reads.forget(name);
         }
-        modified = environment.entropy.stamp();
+        noteChange(environment);
+    }
+
+    /** If the run had read the file that this replaces, the save becomes conditional on that version. */
+    void replaceOnlyWhatWasRead() {
+        if (change == Change.REPLACED && replacedVersion > 0) {
+            change = Change.EDITED;
+            pin = new Pin(name, replacedVersion, 0);
+            wasPinnedBeforeLock = false;
+        }
     }
 
     /** Makes the draft these bytes, which are all of the version that it reads. */
@@ -230,6 +251,8 @@ final class Inode {
         change = required == null ? Change.REPLACED : Change.EDITED;
         isExclusive = false;
         pin = required;
+        replacedVersion = 0;
+        wasPinnedBeforeLock = false;
     }
 
     /** If it is open for writing and reads from the store, its next use looks the object up again. */
@@ -264,6 +287,7 @@ final class Inode {
     void repin(Pin written) {
         if (change != Change.EDITED) {
             setPin(written);
+            replacedVersion = 0;
             change = onlyNeedsToExist() ? Change.NONE : change;
         }
     }
@@ -295,6 +319,13 @@ final class Inode {
         forgetChanges();
     }
 
+    /** It was exclusive, and now exists as an empty object. What has been written is still to be saved. */
+    void createdEmpty(Answer.Written written, boolean isOnlyAppendedTo) {
+        isExclusive = false;
+        setPin(new Pin(name, written.version(), 0));
+        change = draft.size() == 0 ? Change.NONE : isOnlyAppendedTo ? Change.APPENDED : Change.EDITED;
+    }
+
     /** Drops the draft, which has been saved or is not wanted. */
     void forgetChanges() {
         draft.free();
@@ -311,10 +342,23 @@ final class Inode {
         wasPinnedBeforeLock = false;
     }
 
+    /** The run has read it, or is about to let its tasks do so. */
+    void suspectIfPinnedBeforeLock(Environment environment) {
+        if (pin != null && isLinked && change != Change.REPLACED && wasPinnedBeforeLock && environment.locks.holdsAny()) {
+            environment.staleReads.suspect(pin);
+        }
+    }
+
     private void noteRead(Environment environment, long offset, long length) {
         if (pin != null && isLinked && change != Change.REPLACED) {
             environment.reads.note(pin, offset, length, wasPinnedBeforeLock);
         }
+        suspectIfPinnedBeforeLock(environment);
+    }
+
+    private void noteChange(Environment environment) {
+        modified = environment.entropy.stamp();
+        locksAtChange = environment.locks.taken();
     }
 
     private Pin pin(Environment environment) {
@@ -363,6 +407,6 @@ final class Inode {
             draft.write(at, piece);
             at += piece.byteSize();
         }
-        modified = environment.entropy.stamp();
+        noteChange(environment);
     }
 }

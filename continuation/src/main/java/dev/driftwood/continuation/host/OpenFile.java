@@ -101,7 +101,7 @@ final class OpenFile implements Descriptor {
         }
     }
 
-    private boolean appends() {
+    boolean appends() {
         return (flags & FLAG_APPEND) != 0;
     }
 }

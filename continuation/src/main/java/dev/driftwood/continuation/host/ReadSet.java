@@ -1,7 +1,6 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Answer;
-import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.wire.ReadState;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * looked at it, and has read again the bytes that it had read before. If it has released the lock that it read them under and
  * has taken that again, any read will do, since it knows that they may have changed. SQLite, for one, reads its header without a
  * lock and again under each, and of its other pages only those that it needs.
- *
- * <p>Nothing excuses what it was shown of an older version while it held a lock, be it only the size. On one machine that would
- * have been current, so a correct program may rely on it whatever else it reads.
  */
 final class ReadSet {
     private static final int HEAP_BYTES_OF_A_FILE = 256;
@@ -46,13 +42,12 @@ final class ReadSet {
         }
         if (read.getVersion() != pin.version()) {
             read.setVersion(pin.version()).setStaleFrom(read.getFrom()).setStaleTo(Math.min(read.getTo(), pin.size()));
-            read.setMisled(read.getMisled() || read.getUnverified());
         }
         List<Long> locks = environment.locks.latest(MAX_LOCKS_OF_A_READ);
         boolean isLocked = !locks.isEmpty();
         if (length == 0) {
             if (isLocked && wasPinnedBeforeLock) {
-                read.setUnderLock(true).setUnverified(true);
+                read.setUnderLock(true);
             }
             return;
         }
@@ -65,13 +60,11 @@ final class ReadSet {
         } else if (end >= read.getStaleTo()) {
             read.setStaleTo(Math.min(read.getStaleTo(), offset));
         }
-        boolean isStillUnverified = read.getUnverified() && !isCurrent(read, pin.version());
         read.setFrom(read.getTo() == 0 ? offset : Math.min(read.getFrom(), offset))
                 .setTo(Math.max(read.getTo(), end))
                 .setUnderLock(isLocked)
                 .clearLocks()
-                .addAllLocks(locks)
-                .setUnverified(isStillUnverified || (isLocked && wasPinnedBeforeLock));
+                .addAllLocks(locks);
     }
 
     /** Before that version is changed in place. */
@@ -92,21 +85,17 @@ final class ReadSet {
         return Optional.of(new Pin(key, read.getVersion(), 0));
     }
 
-    /** An append has no condition. But the lock exists by now, so what is current stays so until the append is saved. */
-    void verifyBeforeAppending(String key) {
+    /** Zero if it has read none. */
+    long versionRead(String key) {
         ReadState.Builder read = find(key);
-        if (read != null && read.getUnverified()) {
-            Answer latest = environment.effects.perform(new Effect.Stat(key));
-            requireCurrent(key, latest instanceof Answer.Found found ? found.version() : 0);
-            read.setUnverified(false);
-        }
+        return read == null ? 0 : read.getVersion();
     }
 
     /** The run has saved the whole file, so the new version has nothing in it that is another's. */
     void noteSaved(String key, Answer.Written written) {
         ReadState.Builder read = find(key);
         if (read != null) {
-            read.setVersion(written.version()).setUnverified(false);
+            read.setVersion(written.version());
         }
     }
 
@@ -134,7 +123,7 @@ final class ReadSet {
         ReadState.Builder read = find(key);
         forget(key);
         if (read != null) {
-            put(read.setFile(FileStatus.numberOf(newKey)).setUnderLock(false).setUnverified(false));
+            put(read.setFile(FileStatus.numberOf(newKey)).setUnderLock(false));
         }
     }
 
@@ -152,12 +141,11 @@ final class ReadSet {
     }
 
     void noteAllLocksReleased() {
-        files.values()
-                .forEach(read -> read.setUnderLock(false).setUnverified(false).setMisled(false));
+        files.values().forEach(read -> read.setUnderLock(false));
     }
 
     private static boolean isCurrent(ReadState.Builder read, long version) {
-        return read.getVersion() == version && read.getStaleFrom() >= read.getStaleTo() && !read.getMisled();
+        return read.getVersion() == version && read.getStaleFrom() >= read.getStaleTo();
     }
 
     private ReadState.@Nullable Builder find(String key) {

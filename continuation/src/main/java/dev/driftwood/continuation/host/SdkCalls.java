@@ -220,6 +220,7 @@ final class SdkCalls {
         var delete = new Effect.Delete(key(environment, call, 0), condition(call.i64(2)));
         environment.locks.beforeRelease(delete.key());
         environment.namespace.buckets.pinFilesAt(delete.key());
+        environment.locks.beforeDeleting(delete.key());
         if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
             return CONDITION_FAILED;
         }
@@ -254,6 +255,7 @@ final class SdkCalls {
         String key = key(environment, call, 0);
         MemorySegment bytes = environment.memory.bytes(call.u32(2), call.u32(3));
         Struct info = environment.memory.struct(infoAddress, INFO_BYTES);
+        environment.staleReads.beforeChanging(key);
         Answer answer = environment.effects.mutate(
                 bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
         if (answer instanceof Answer.Written written) {

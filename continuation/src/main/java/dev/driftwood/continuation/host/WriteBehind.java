@@ -1,6 +1,8 @@
 package dev.driftwood.continuation.host;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.Interruption.Failure;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * comes before the next of those. At most one file is due, and it cannot change while it is, so saves keep their order.
  *
  * <p>Creating a file with {@code O_EXCL} is delayed in the same way. Programs use that as a lock, so the object is
- * created before any later look-up or write, whether or not the file has been closed. Only reads of versions that are
+ * created before any later look-up or write, and is empty unless the file has been closed or synced. Only reads of versions that are
  * already pinned may pass it, and {@link Locks} says why those lose nothing. If another invocation has created the object meanwhile, this one fails, and has then done
  * nothing under a lock that it never held.
  *
@@ -113,7 +115,13 @@ final class WriteBehind {
             return;
         }
         try {
-            pending().forEach(inode -> save(inode, !environment.descriptors.hasOpen(inode)));
+            for (Inode inode : pending()) {
+                if (isDue(inode)) {
+                    save(inode, !environment.descriptors.hasOpen(inode));
+                } else {
+                    createEmpty(inode);
+                }
+            }
             deleteRenamed();
         } catch (Failure failure) {
             due = null;
@@ -126,7 +134,8 @@ final class WriteBehind {
 
     /** Saves the files that were left open, as the end of a process would. */
     void saveEverything() {
-        beforeEffect(null);
+        beforeRead();
+        pending().forEach(exclusive -> save(exclusive, true));
         environment.inodes.stored().stream().filter(Inode::hasUnsavedChanges).forEach(inode -> save(inode, true));
     }
 
@@ -152,18 +161,29 @@ final class WriteBehind {
         continueFlush();
     }
 
+    private void createEmpty(Inode lock) {
+        var write = new Effect.Write(lock.name, ByteString.EMPTY, new Condition.IfAbsent());
+        if (!(environment.effects.mutate(0, () -> write) instanceof Answer.Written written)) {
+            throw conflict(lock.name, "created");
+        }
+        environment.reads.noteSaved(lock.name, written);
+        lock.createdEmpty(written, environment.descriptors.onlyAppendTo(lock));
+        environment.repin(lock.name, written);
+    }
+
     private void save(Inode inode, boolean isItsLastUse) {
         boolean isUnseen = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
-        if (inode.isAppending()) {
-            environment.reads.verifyBeforeAppending(inode.name);
-        }
+        environment.staleReads.beforeChanging(inode.name);
         Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen));
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
             throw conflict(inode.name, inode.isExclusive ? "created" : "changed");
         }
         cancel(inode);
+        if (inode.isExclusive) {
+            environment.staleReads.noteLockCreated();
+        }
         if (answer instanceof Answer.Written written) {
             if (inode.isAppending()) {
                 environment.reads.noteAppended(inode.name, inode.draftBytes(), written);

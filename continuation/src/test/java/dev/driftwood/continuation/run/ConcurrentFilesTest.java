@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
@@ -33,6 +34,7 @@ class ConcurrentFilesTest {
     private static final int SEEDS = Integer.getInteger("driftwood.files.seeds", 300);
 
     private LocalObjects objects = new LocalObjects();
+    private int counterWhenLocked;
 
     @ParameterizedTest
     @ValueSource(strings = {"folder", "file", "sdk", "append"})
@@ -110,7 +112,7 @@ class ConcurrentFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"read_across_a_lock", "replace_without_a_lock"})
+    @ValueSource(strings = {"read_across_a_lock", "replace_without_a_lock", "fill_a_new_folder", "only_read_under_a_lock"})
     void aReaderKeepsItsVersionAndWithoutALockTheLastToReplaceAFileWins(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
 
@@ -127,29 +129,64 @@ class ConcurrentFilesTest {
         assertThat(textOf("b/data")).isEqualTo("old");
     }
 
-    @Test
-    @ExpectedToFail(issue = "Removing a lock or a folder saves half-written files", with = "half of it was saved")
-    void aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fail_after_removing_a_folder",
+                "fail_after_removing_anothers_folder",
+                "fail_after_failing_to_remove_a_folder",
+                "fail_after_renaming_a_temporary_file"
+            })
+    void aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
+        objects.put("b/earlier/", new byte[0]);
 
-        assertThat(besideAnotherWriter("fail_after_removing_a_folder"))
+        assertThat(besideAnotherWriter(name))
                 .isInstanceOfSatisfying(
                         Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.TRAP));
         assertThat(textOf("b/data")).withFailMessage("half of it was saved").isEqualTo("old");
     }
 
     @Test
-    @ExpectedToFail(issue = "A stale read under a lock can be saved in another file", with = "it saved the older bytes")
-    void whatIsCopiedUnderALockIsCurrentOrElseAConflict() {
+    @ExpectedToFail(issue = "Releasing a lock saves what was written under it, even half a file", with = "half of it was saved")
+    void aFileThatIsStillOpenIsDroppedAtAFailureEvenIfItWasWrittenUnderALockThatIsGone() {
+        aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile("fail_after_releasing_the_lock_of_a_write");
+    }
+
+    @Test
+    void aFileThatWasCreatedExclusivelyIsEmptyUntilItIsClosed() {
         objects.put("b/data", "old".getBytes(UTF_8));
 
-        if (besideAnotherWriter("copy_a_stale_read") instanceof Failed failed) {
-            assertThat(failed.code()).isEqualTo(Failed.CONFLICT);
-        } else {
-            assertThat(textOf("b/out"))
-                    .withFailMessage("it saved the older bytes")
-                    .isEqualTo("another");
-        }
+        assertThat(besideAnotherWriter("fail_while_writing_a_new_file")).isInstanceOf(Failed.class);
+        assertThat(textOf("b/out")).isEmpty();
+    }
+
+    @Test
+    void aFolderThatAnEarlierInvocationMadeStillLosesNoUpdateAsALock() {
+        objects.put("b/earlier/", new byte[0]);
+
+        anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween("replace_under_anothers_folder");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "copy_a_stale_read",
+                "copy_a_stale_read_after_unlocking",
+                "copy_a_stale_read_through_the_sdk",
+                "copy_a_stale_read_to_a_new_file",
+                "copy_a_stale_read_by_renaming_the_lock",
+                "copy_a_stale_read_of_a_task"
+            })
+    void whatIsCopiedUnderALockIsCurrentOrElseAConflict(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        Outcome outcome = besideAnotherWriter(name);
+
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
+        assertThat(objects.get("b/out")).isEmpty();
     }
 
     /**
@@ -173,6 +210,9 @@ class ConcurrentFilesTest {
                     var step = random.nextInt(8) == 0 ? move(UPDATES, paused) : (Step.Yielded) next.step;
                     int before = counter();
                     Answer answer = objects.answer(step.effect());
+                    if (step.effect() instanceof Effect.Write write && answer instanceof Answer.Written) {
+                        checkOtherFile(seed, write);
+                    }
                     int rise = counter() - before;
                     assertThat(rise).as("seed %d: %s", seed, step.effect()).isBetween(0, 1);
                     running.add(new Running(step.rest().resume(answer), next.increments + rise));
@@ -185,6 +225,18 @@ class ConcurrentFilesTest {
             }
             return outcomes;
         });
+    }
+
+    /** A report is saved only when it is whole. A copy is made under the lock, which a change in place does not wait for. */
+    private void checkOtherFile(int seed, Effect.Write write) {
+        String text = write.bytes().toStringUtf8();
+        if (write.key().startsWith("b/report-")) {
+            assertThat(text).as("seed %d", seed).isEqualTo("()");
+        } else if (write.key().equals("b/copy")) {
+            assertThat(Integer.parseInt(text)).as("seed %d", seed).isBetween(counterWhenLocked, counter());
+        } else if (write.key().startsWith("b/lock") && write.condition() instanceof Condition.IfAbsent) {
+            counterWhenLocked = counter();
+        }
     }
 
     private List<Effect> randomCalls(int seed, boolean moves) {
@@ -220,10 +272,27 @@ class ConcurrentFilesTest {
                     objects.put("b/data", "another".getBytes(UTF_8));
                 }
                 Step.Yielded moved = effect instanceof Effect.Refetch ? (Step.Yielded) step : move(FILES, rest);
-                step = moved.rest().resume(objects.answer(moved.effect()));
+                step = moved.rest().resume(answer(moved));
             }
             return ((Step.Finished) step).outcome();
         });
+    }
+
+    /** A fork has one task. */
+    private Answer answer(Step.Yielded step) {
+        if (!(step.effect() instanceof Effect.Fork)) {
+            return objects.answer(step.effect());
+        }
+        try {
+            var copy = (Step.Yielded) FILES.restore(MemorySegment.ofArray(step.rest().encode()), Supervisor.UNBOUNDED);
+            Step task = copy.rest().resume(new Answer.Task(0, Limits.DEFAULT.cpu()));
+            while (task instanceof Step.Yielded(var effect, var rest)) {
+                task = rest.resume(objects.answer(effect));
+            }
+            return new Answer.Joined(List.of((Step.Finished) task));
+        } catch (InvalidContinuationException e) {
+            throw new AssertionError(e);
+        }
     }
 
     private static Step start(LoadedFunction function, String... words) {
