@@ -19,7 +19,7 @@ Only a folder named `NAME.lock` is released, and only if nothing was saved after
 is then unchanged. That covers SQLite until it saves the database.
 
 Other locks stay, which is a known issue. Releasing them, as the first fix did, is not safe: home cannot tell a finished update from half of
-one, nor a lock file from data.
+one, nor a lock file from data. [Journal 430](430-sqlite-stayed-locked-after-its-commit.md) releases SQLite's after a commit too.
 
 ## Test
 

@@ -11,13 +11,19 @@ Opening pins a version, and a lock unpins only files that are open for writing. 
 
 ## Fix
 
-This is open, and no fix was tried yet. The pin is promised, so the only right answer is `conflict`: every such read would have to be checked before the next
-save. But any folder counts as a lock, so that would also fail programs that open their input, make an output folder and then read, whenever the input is replaced.
+`StaleReads` remembers each version that was pinned before a lock and read under it, also by the tasks of a fork. Before the next save, deletion or write of the SDK's, and before the lock is
+released, it looks those up. If one is outdated, nothing more is saved, and the invocation fails as `conflict` if it tries. This replaces the two flags of `ReadSet`
+that guarded only the file itself.
+
+What goes into the lock itself is not checked, so a program that opens its input, makes an output folder or an `O_EXCL` file, and fills that, still succeeds.
+So does one that saves nothing, since the pin is promised. Objects that the SDK opened are not covered: their version is the program's to check.
 
 ## Test
 
-`ConcurrentFilesTest.whatIsCopiedUnderALockIsCurrentOrElseAConflict` is expected to fail.
+`ConcurrentFilesTest.whatIsCopiedUnderALockIsCurrentOrElseAConflict` has six cases, the first reproduction among them. The random programs of that class now also copy the counter
+under their lock, and the model requires that the copy is no older than the lock. All of these fail without the fix.
 
 ## Cost
 
-None, since nothing changed.
+One look-up for each such file and lock, and its key in the continuation. A program that opens its input, makes any folder or `O_EXCL` file, reads, and then saves something
+elsewhere gets `conflict` if the input has been written meanwhile. That includes a temporary file that is renamed, which is also how Git releases a lock.

@@ -103,8 +103,9 @@ public sealed interface Effect {
      * @param contentType the media type that readers are told, or empty to have the key's extension decide
      * @param isBlind whether the function will learn nothing from the answer but that the write was saved. It has no
      *     condition, its version is not returned, and no open file is pinned to it. So any {@link Answer.Written} will do
+     * @param isSqlite whether it makes the lock of a SQLite database, or saves such a database between two transactions
      */
-    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind)
+    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind, boolean isSqlite)
             implements Mutation {
         public Write {
             assert !isBlind || condition instanceof Condition.Always : "a condition's result is always seen";
@@ -113,8 +114,16 @@ public sealed interface Effect {
         /** SQLite locks a file by making the folder whose key is the file's and this. */
         public static final String LOCK_SUFFIX = ".lock/";
 
+        public Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind) {
+            this(key, bytes, condition, contentType, isBlind, false);
+        }
+
         public Write(String key, ByteString bytes, Condition condition) {
             this(key, bytes, condition, Optional.empty(), false);
+        }
+
+        public Write bySqlite(boolean isSo) {
+            return new Write(key, bytes, condition, contentType, isBlind, isSo);
         }
 
         /** Whether it is what {@code mkdir} writes for a folder that is named as SQLite names its locks. */

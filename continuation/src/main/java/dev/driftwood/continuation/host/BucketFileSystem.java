@@ -122,7 +122,8 @@ final class BucketFileSystem implements FileSystem {
         // Some libraries make the deepest folder first, and go on to its parents only on this error.
         Errno.require(environment.lookUps.isBucket(name.substring(0, name.indexOf('/'))), Errno.NO_ENTRY);
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
-        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent());
+        var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent())
+                .bySqlite(environment.locks.isOfDatabase(name + "/"));
         Errno.require(environment.effects.mutate(0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
         environment.locks.take(marker.key());
     }

@@ -37,6 +37,12 @@ final class Inode {
     /** How many locks the run had {@linkplain Locks#taken taken} when it last changed this. */
     int locksAtChange;
 
+    /** The run has seen SQLite's header in it. */
+    boolean isDatabase;
+
+    /** Since its last change it has been synced, or its own lock is being released. SQLite does neither in mid-transaction. */
+    boolean isSettled;
+
     FileTime modified;
     FileTime accessed;
 
@@ -65,6 +71,8 @@ final class Inode {
         accessed = state.getAccessed();
         change = state.getChange();
         firstSize = state.getFirstSize();
+        isDatabase = state.getDatabase();
+        isSettled = state.getSettled();
         locksAtChange = state.getLocksAtChange();
         replacedVersion = state.getReplacedVersion();
         wasPinnedBeforeLock = state.getPinnedBeforeLock();
@@ -92,6 +100,8 @@ final class Inode {
                 .setAccessed(accessed)
                 .setChange(change)
                 .setFirstSize(firstSize)
+                .setDatabase(isDatabase)
+                .setSettled(isSettled)
                 .setLocksAtChange(locksAtChange)
                 .setReplacedVersion(replacedVersion)
                 .setPinnedBeforeLock(wasPinnedBeforeLock)
@@ -178,6 +188,7 @@ final class Inode {
         }
         environment.writeBehind.beforeRead();
         Answer.Bytes stored = environment.readAhead.read(pin(environment), offset, storedBytes);
+        isDatabase |= offset == 0 && SqliteHeader.begins(stored);
         return drafted.byteSize() == 0 ? stored : stored.followedBy(drafted);
     }
 
@@ -301,7 +312,8 @@ final class Inode {
         return switch (change) {
             case APPENDED -> new Effect.Append(name, bytes);
             case EDITED ->
-                new Effect.Write(name, bytes, Objects.requireNonNull(pin).isCurrent());
+                new Effect.Write(name, bytes, Objects.requireNonNull(pin).isCurrent())
+                        .bySqlite(isSettled && SqliteHeader.isWholeDatabase(bytes));
             case REPLACED -> new Effect.Write(name, bytes, new Condition.Always(), Optional.empty(), isUnseen);
             case NONE, CREATED, UNRECOGNIZED -> throw new IllegalStateException(name + " has nothing to save");
         };
@@ -313,6 +325,7 @@ final class Inode {
     }
 
     void saved(Answer.Written written) {
+        isDatabase |= isWhole() && SqliteHeader.begins(new Answer.Bytes(draft.contents()));
         if (isAppendingBlindly()) {
             firstSize = Math.max(0, written.size() - draft.size());
         }
@@ -359,6 +372,7 @@ final class Inode {
     private void noteChange(Environment environment) {
         modified = environment.entropy.stamp();
         locksAtChange = environment.locks.taken();
+        isSettled = false;
     }
 
     private Pin pin(Environment environment) {

@@ -59,6 +59,12 @@ final class Locks {
         return held.containsKey(FileStatus.numberOf(key));
     }
 
+    /** Whether it is the lock of a SQLite database that the run has open. */
+    boolean isOfDatabase(String key) {
+        return environment.inodes.stored().stream()
+                .anyMatch(inode -> inode.isDatabase && key.equals(inode.name + Effect.Write.LOCK_SUFFIX));
+    }
+
     boolean holdsAny() {
         return !held.isEmpty();
     }
@@ -120,7 +126,11 @@ final class Locks {
         environment.inodes.stored().stream()
                 .filter(inode -> inode.hasUnsavedChanges() && inode.locksAtChange >= ordinal)
                 .filter(inode -> !inode.name.equals(released) && !staysUnderItsOwnLock(inode, released))
-                .forEach(environment.writeBehind::saveNow);
+                .forEach(inode -> {
+                    environment.writeBehind.makeDue(inode);
+                    inode.isSettled |= released.equals(inode.name + Effect.Write.LOCK_SUFFIX);
+                    environment.writeBehind.saveNow(inode);
+                });
     }
 
     /** Saving a database in mid-transaction would show half of that to readers, and leave it so after a failure. */

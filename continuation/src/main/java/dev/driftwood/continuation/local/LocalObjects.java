@@ -61,7 +61,7 @@ public final class LocalObjects {
             case Effect.Look _ -> new Answer.Proceed();
             case Effect.Fork _ -> throw new IllegalArgumentException("a fork is not about objects");
             case Effect.List list -> list(list);
-            case Effect.Write(var key, var bytes, var condition, var _, var _) ->
+            case Effect.Write(var key, var bytes, var condition, var _, var _, var _) ->
                 holds(key, condition) ? put(key, bytes.toByteArray()) : new Answer.ConditionFailed();
             case Effect.Append(var key, var bytes) -> {
                 byte[] before = get(key).orElse(new byte[0]);

@@ -4,6 +4,7 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.AbandonedLocks;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Ending;
@@ -40,8 +41,7 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
             return badName.get();
         }
         History history = attempt.history();
-        Intent intent = history.intent(mutation.key()).toBuilder()
-                .setTakesLock(mutation instanceof Effect.Write write && write.takesLock())
+        Intent intent = AbandonedLocks.describe(mutation, history.intent(mutation.key()).toBuilder())
                 .setIsOutOfCpu(attempt.isOutOfCpu())
                 .build();
         if (!history.isReplaying()) {

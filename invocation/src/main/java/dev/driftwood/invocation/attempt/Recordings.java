@@ -23,7 +23,7 @@ final class Recordings {
             case Effect.Fork(int tasks) -> "fork " + tasks;
             case Effect.List(var prefix, var after, int limit, boolean asFolder) ->
                 (asFolder ? "folder " : "list ") + limit + " " + prefix.length() + " " + prefix + after;
-            case Effect.Write(var key, var _, var condition, var contentType, var _) ->
+            case Effect.Write(var key, var _, var condition, var contentType, var _, var _) ->
                 contentType
                                 .map(type -> "as " + type.length() + " " + type + " ")
                                 .orElse("") + "write " + describe(condition) + " " + key;

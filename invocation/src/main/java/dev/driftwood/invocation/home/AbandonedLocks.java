@@ -1,32 +1,92 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.continuation.Effect;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Intent;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Finds the locks that home releases before an invocation fails. SQLite locks the file {@code NAME} by making the folder
- * {@code NAME.lock}. Such a lock is released if the invocation has saved nothing since it took it, but for other such locks
- * and SQLite's {@code NAME-journal}.
+ * {@code NAME.lock}. Such a lock is released in two cases.
  *
- * <p><b>Why that is safe.</b> What the lock protects is as it was before the lock was taken, and no write of the function's can
- * follow, since the invocation is closing. Only the version that the invocation made is deleted, so never a later holder's lock.
- * Any other lock stays, because it is the only sign that the data may be half written.
+ * <ul>
+ *   <li>The invocation has saved nothing since it took it, but for other such locks and {@code NAME-journal}. What the lock
+ *       protects is then as it was before.
+ *   <li>{@code NAME} is a SQLite database, and is as it was or was last saved between two transactions. A file is saved in one
+ *       write, so the database is then whole, whether or not SQLite later rolls back a journal that was left. With these locks
+ *       it need not. So they stay if a transaction over several databases has saved some and has not committed.
+ * </ul>
+ *
+ * <p>No write of the function's can follow, since the invocation is closing. Only the version that the invocation made is deleted,
+ * so never a later holder's lock. Any other lock stays, because it is the only sign that the data may be half written.
  */
-final class AbandonedLocks {
+public final class AbandonedLocks {
     /** More than SQLite can attach. With more than this none is released, since each would delay the failure. */
     private static final int MAX_LOCKS = 16;
 
-    private final SequencedMap<String, AppliedWrite> held = new LinkedHashMap<>();
+    /** SQLite saves one before the databases of a transaction that has several, and commits by deleting it. */
+    private static final Pattern SUPER_JOURNAL = Pattern.compile(".*-mj\\p{XDigit}{9}", Pattern.DOTALL);
+
+    private static final class Lock {
+        final AppliedWrite write;
+        final String file;
+        boolean isSqlite;
+        boolean isFileWhole = true;
+        boolean guardsOtherWrites;
+
+        Lock(AppliedWrite write, boolean isSqlite) {
+            this.write = write;
+            this.file = write.getKey().substring(0, write.getKey().lastIndexOf('.'));
+            this.isSqlite = isSqlite;
+        }
+
+        void note(String key, boolean isWholeDatabase) {
+            if (key.equals(file)) {
+                isFileWhole = isWholeDatabase;
+                isSqlite |= isWholeDatabase;
+            } else if (!key.equals(file + "-journal")) {
+                guardsOtherWrites = true;
+            }
+        }
+    }
+
+    private final SequencedMap<String, Lock> held = new LinkedHashMap<>();
+    private final Set<String> superJournals = new HashSet<>();
+
+    /** A database has been saved since a super-journal was, and that is still there. */
+    private boolean isHalfCommitted;
+
+    AbandonedLocks() {}
+
+    /** Adds to an intent what this needs to know of its write. */
+    public static Intent.Builder describe(Effect.Mutation mutation, Intent.Builder intent) {
+        return intent.setTakesLock(mutation instanceof Effect.Write write && write.takesLock())
+                .setIsSqlite(mutation instanceof Effect.Write write && write.isSqlite())
+                .setDeletes(mutation instanceof Effect.Delete);
+    }
 
     /** Call it for each write that was applied, in order. */
-    void note(AppliedWrite write, boolean takesLock) {
-        if (takesLock) {
-            held.put(write.getKey(), write);
-        } else if (held.remove(write.getKey()) == null) {
-            held.keySet().removeIf(lock -> !write.getKey().equals(journalOf(lock)));
+    void note(AppliedWrite write, Intent intent) {
+        String key = write.getKey();
+        if (intent.getTakesLock()) {
+            held.put(key, new Lock(write, intent.getIsSqlite()));
+        } else if (held.remove(key) == null) {
+            if (held.size() > MAX_LOCKS) {
+                held.clear();
+            }
+            held.values().forEach(lock -> lock.note(key, intent.getIsSqlite()));
+            if (intent.getDeletes()) {
+                superJournals.remove(key);
+            } else if (SUPER_JOURNAL.matcher(key).matches()) {
+                superJournals.add(key);
+            }
+            isHalfCommitted = !superJournals.isEmpty() && (isHalfCommitted || intent.getIsSqlite());
         }
     }
 
@@ -35,11 +95,9 @@ final class AbandonedLocks {
         return held.size() > MAX_LOCKS
                 ? Optional.empty()
                 : held.reversed().values().stream()
+                        .filter(lock -> lock.isFileWhole && !(lock.isSqlite ? isHalfCommitted : lock.guardsOtherWrites))
+                        .map(lock -> lock.write)
                         .filter(lock -> !tried.contains(lock))
                         .findFirst();
-    }
-
-    private static String journalOf(String lock) {
-        return lock.substring(0, lock.lastIndexOf('.')) + "-journal";
     }
 }

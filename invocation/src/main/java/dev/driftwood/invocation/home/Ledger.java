@@ -380,7 +380,7 @@ final class Ledger {
                         .setVersion(version)
                         .build();
                 ended.addWrites(write);
-                locks.note(write, intents.get(step).getTakesLock());
+                locks.note(write, intents.get(step));
             }
         }
         return ended;
