@@ -105,7 +105,13 @@ public sealed interface Effect {
      *     condition, its version is not returned, and no open file is pinned to it. So any {@link Answer.Written} will do
      * @param isSqlite whether it makes the lock of a SQLite database, or saves such a database between two transactions
      */
-    record Write(String key, ByteString bytes, Condition condition, Optional<String> contentType, boolean isBlind, boolean isSqlite)
+    record Write(
+            String key,
+            ByteString bytes,
+            Condition condition,
+            Optional<String> contentType,
+            boolean isBlind,
+            boolean isSqlite)
             implements Mutation {
         public Write {
             assert !isBlind || condition instanceof Condition.Always : "a condition's result is always seen";

@@ -357,7 +357,11 @@ final class Inode {
 
     /** The run has read it, or is about to let its tasks do so. */
     void suspectIfPinnedBeforeLock(Environment environment) {
-        if (pin != null && isLinked && change != Change.REPLACED && wasPinnedBeforeLock && environment.locks.holdsAny()) {
+        if (pin != null
+                && isLinked
+                && change != Change.REPLACED
+                && wasPinnedBeforeLock
+                && environment.locks.holdsAny()) {
             environment.staleReads.suspect(pin);
         }
     }

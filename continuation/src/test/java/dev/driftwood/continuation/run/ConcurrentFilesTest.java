@@ -112,7 +112,8 @@ class ConcurrentFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"read_across_a_lock", "replace_without_a_lock", "fill_a_new_folder", "only_read_under_a_lock"})
+    @ValueSource(
+            strings = {"read_across_a_lock", "replace_without_a_lock", "fill_a_new_folder", "only_read_under_a_lock"})
     void aReaderKeepsItsVersionAndWithoutALockTheLastToReplaceAFileWins(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
 
@@ -148,9 +149,12 @@ class ConcurrentFilesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Releasing a lock saves what was written under it, even half a file", with = "half of it was saved")
+    @ExpectedToFail(
+            issue = "Releasing a lock saves what was written under it, even half a file",
+            with = "half of it was saved")
     void aFileThatIsStillOpenIsDroppedAtAFailureEvenIfItWasWrittenUnderALockThatIsGone() {
-        aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile("fail_after_releasing_the_lock_of_a_write");
+        aFileThatIsStillOpenIsDroppedAtAFailureEvenIfAFolderWasRemovedMeanwhile(
+                "fail_after_releasing_the_lock_of_a_write");
     }
 
     @Test
@@ -284,7 +288,8 @@ class ConcurrentFilesTest {
             return objects.answer(step.effect());
         }
         try {
-            var copy = (Step.Yielded) FILES.restore(MemorySegment.ofArray(step.rest().encode()), Supervisor.UNBOUNDED);
+            var copy = (Step.Yielded)
+                    FILES.restore(MemorySegment.ofArray(step.rest().encode()), Supervisor.UNBOUNDED);
             Step task = copy.rest().resume(new Answer.Task(0, Limits.DEFAULT.cpu()));
             while (task instanceof Step.Yielded(var effect, var rest)) {
                 task = rest.resume(objects.answer(effect));

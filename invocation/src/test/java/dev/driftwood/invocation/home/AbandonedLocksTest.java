@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
@@ -9,7 +10,6 @@ import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalObjects;
@@ -68,10 +68,9 @@ class AbandonedLocksTest {
 
     @Test
     void soIsOneThatItWasCreating() {
-        afterEachWrite("attach '/b/new.db' as new; create table new.u(n); insert into u values (1)", where -> assertThat(
-                        isLocked("b/new.db"))
-                .as(where)
-                .isFalse());
+        afterEachWrite(
+                "attach '/b/new.db' as new; create table new.u(n); insert into u values (1)",
+                where -> assertThat(isLocked("b/new.db")).as(where).isFalse());
     }
 
     @Test
@@ -95,7 +94,9 @@ class AbandonedLocksTest {
     @Test
     void aDatabaseThatWasSavedInMidTransactionStaysLocked() {
         var locks = new AbandonedLocks();
-        locks.note(write("b/a.db.lock/"), Intent.newBuilder().setTakesLock(true).setIsSqlite(true).build());
+        locks.note(
+                write("b/a.db.lock/"),
+                Intent.newBuilder().setTakesLock(true).setIsSqlite(true).build());
         locks.note(write("b/a.db"), Intent.getDefaultInstance());
 
         assertThat(locks.next(List.of())).isEmpty();
@@ -129,7 +130,10 @@ class AbandonedLocksTest {
                 Answer answer = objects.answer(effect);
                 if (effect instanceof Effect.Mutation mutation && answer instanceof Answer.Written) {
                     written.add(effect.key());
-                    locks.note(write(effect.key()), AbandonedLocks.describe(mutation, Intent.newBuilder()).build());
+                    locks.note(
+                            write(effect.key()),
+                            AbandonedLocks.describe(mutation, Intent.newBuilder())
+                                    .build());
                 }
                 step = rest.resume(answer);
             }
@@ -148,7 +152,9 @@ class AbandonedLocksTest {
     }
 
     private String run(String database, String sql) {
-        Outcome outcome = LocalRunner.inPlace(sqlite, objects).run(inputs(database, sql), Limits.DEFAULT).outcome();
+        Outcome outcome = LocalRunner.inPlace(sqlite, objects)
+                .run(inputs(database, sql), Limits.DEFAULT)
+                .outcome();
         assertThat(outcome).isInstanceOf(Outcome.Succeeded.class);
         return ((Outcome.Succeeded) outcome).stdout();
     }
@@ -158,6 +164,7 @@ class AbandonedLocksTest {
     }
 
     private static Inputs inputs(String database, String sql) {
-        return new Inputs("{\"argv\": [\"sql\", \"/%s\", \"%s\"]}".formatted(database, sql.replace('\n', ' ')), 1, Instant.EPOCH);
+        return new Inputs(
+                "{\"argv\": [\"sql\", \"/%s\", \"%s\"]}".formatted(database, sql.replace('\n', ' ')), 1, Instant.EPOCH);
     }
 }
