@@ -140,7 +140,8 @@ class AbandonedLocksTest {
             return step;
         });
         var released = new ArrayList<AppliedWrite>();
-        while (locks.next(released).orElse(null) instanceof AppliedWrite lock) {
+        while (locks.next(released).isPresent()) {
+            AppliedWrite lock = locks.next(released).orElseThrow();
             released.add(lock);
             var _ = objects.answer(new Effect.Delete(lock.getKey(), new Condition.Always()));
         }
