@@ -11,14 +11,13 @@ A node that is declared lost was taken to have lost its files.
 
 ## Fix
 
-A holder that does without a file, or a block of one, first syncs a note of each voter that it could not ask (`UnheardVoters`). Every five seconds it looks whether one of them
-is back, and then fetches from it. The note goes when the file is whole or deleted, or that voter says that it lacks it too.
+At first, a holder that did without a block synced a note of each voter that it could not ask, and fetched from that voter when it returned. Notes were lost with their
+holders, so they have given way to [offers by the returning node](380-a-returning-voter-did-not-wait-to-be-asked.md).
 
 ## Test
 
-`RepairTest.aBlockThatOnlyAReplacedVoterHasIsFetchedWhenThatReturns` was seen to fail without the fix. No test restarts a holder between the note and the return.
+`RepairTest.aBlockThatOnlyAReplacedVoterHasIsFetchedWhenThatReturns` was seen to fail without the first fix. It now also starts the returning node's upkeep, which makes the offer.
 
 ## Cost
 
-`objects/` has a new folder, `unheard/`. The returning node [keeps its files](380-a-returning-voter-did-not-wait-to-be-asked.md) only if one of those that made a note still holds
-the shard. A note for a node that never returns stays on the disk.
+That of entry 380.

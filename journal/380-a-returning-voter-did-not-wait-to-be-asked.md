@@ -2,24 +2,25 @@
 
 ## How it showed
 
-It was found by reading [entry 345](345-a-replaced-voter-deleted-the-last-sound-copy.md), and then shown in a test. The holder that had a note for the returning node was down or slow for
-`store.keep_replaced`, and the only sound copy of a block was deleted.
+It was found by reading [entry 345](345-a-replaced-voter-deleted-the-last-sound-copy.md), and then shown in tests. A block was sound only on a voter that had been replaced. The holders that had a note
+of this were down, or had left the shard too, and the returning node deleted the block. So did any node that had left a shard, if the voters' copies were damaged after the move.
 
 ## Cause
 
-The returning node went by its clock and the roster, and knew nothing of the notes.
+A node deleted a shard's files because of what the roster said, and not because anybody had them. A first fix had it ask the voters for their notes, but a note was not handed to a newcomer.
 
 ## Fix
 
-Before it deletes a shard's files, a node asks every voter whether it has a note for it in that range (`AwaitedFiles`). A yes or a silence keeps the files for another `store.keep_replaced`.
-
-A part stays open: a note is not handed to a newcomer, so it is forgotten once all who made one have left the shard. That needs the notes in the shard's replicated state, which was not tried.
+The notes are gone. A node that has left a shard offers each file that a version still names to the voters (`FileOffers`). A voter reads its own copy, says which blocks it lacks,
+and fetches those from that node. The file is deleted only once a voter has just read each block that is sound in it. Nothing is remembered, so no move or restart can lose anything.
 
 ## Test
 
-`RepairTest.aReplacedVoterKeepsItsFilesWhileAHolderWaitsForThemOrIsSilent` and `aReplacedVoterDropsItsFilesOnceItsBlockHasBeenFetched` were both seen to fail without the fix.
-`aBlockThatOnlyAReplacedVoterHasOutlastsAnotherMove` shows what stays open, and is expected to fail. None of this was tried on real nodes.
+In `RepairTest`: `aBlockThatOnlyAReplacedVoterHasOutlastsAnotherMove`, `aNodeThatHasLeftGivesBackABlockThatWasDamagedOnEveryVoterAfterwards` and
+`aNodeThatHasLeftGivesWhatItHasOfAFileThatIsWholeNowhereAndThenDropsIt`. Each was seen to fail on the old code. A lost block was not staged on real nodes.
 
 ## Cost
 
-There is one more call between nodes, `file.is-awaited`. A node frees the space of a shard that has left it only while all of that shard's voters answer.
+- After a move, the shard's files are read once more, spread over its voters, behind clients' reads. Each file costs a query, and each 4 MiB a call. The space is freed that much later. This was not measured.
+- A returning node makes its offers after `store.keep_replaced`, where a note had the block fetched within seconds. Until then a read of that block fails.
+- `file.offer` replaces `file.is-awaited`, the query `names` gives the file's size too, and `objects/unheard/` is gone. One silent voter no longer keeps the space from being freed.

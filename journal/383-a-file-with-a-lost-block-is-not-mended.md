@@ -2,20 +2,20 @@
 
 ## How it showed
 
-It was found by reading [entry 178](178-a-block-damaged-everywhere-blocked-repair.md), and then shown in a test: a second damaged block stays damaged, though two holders have it.
+It was found by reading [entry 178](178-a-block-damaged-everywhere-blocked-repair.md), and then shown in a test: a second damaged block stayed damaged, though two holders had it.
 
 ## Cause
 
-What could be rebuilt never replaces a file of full length, whose damaged bytes are all that is left of the lost block.
+What could be rebuilt never replaced a file of full length, whose damaged bytes are all that is left of the lost block.
 
 ## Fix
 
-None was tried. The rebuilt file would have to keep those bytes, and must not replace a copy that has become whole meanwhile.
+The rebuilt file keeps those bytes and their checksum. It replaces the old one if every block that it lacks is proved to be damaged or absent there too, which is checked under the lock that sealing takes.
 
 ## Test
 
-`RepairTest.aBlockThatIsLostEverywhereDoesNotKeepAnotherFromBeingMended` is expected to fail.
+`RepairTest.aBlockThatIsLostEverywhereDoesNotKeepAnotherFromBeingMended` was seen to fail without the fix. `aNodeThatHasLeftGivesWhatItHasOfAFileThatIsWholeNowhereAndThenDropsIt` checks that the damaged bytes stay.
 
 ## Cost
 
-None.
+Such a file is read once more whenever it is rebuilt.

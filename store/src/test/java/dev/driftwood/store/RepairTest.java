@@ -6,6 +6,7 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.RandomAccessFile;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.StoreException;
@@ -211,6 +212,7 @@ class RepairTest extends StoreScenario {
         Files.move(sound, third);
         rig.declareReturned(c);
         rig.setRoster(ids(a, b, outsider));
+        c.store().start();
 
         eventually().until(() -> outsider.count("repaired.files") == 1);
         List.of(a, b, c).forEach(Node::kill);
@@ -238,7 +240,6 @@ class RepairTest extends StoreScenario {
     }
 
     @Test
-    @ExpectedToFail(issue = "A shard that moves on forgets who has its last sound block", with = "blocks fetched")
     void aBlockThatOnlyAReplacedVoterHasOutlastsAnotherMove(@TempDir Path away) throws IOException {
         Path sound = replaceTheVoterThatHasTheOnlySoundBlock(away);
         Node next = rig.add("r2");
@@ -250,13 +251,62 @@ class RepairTest extends StoreScenario {
         bringBack(sound, a, b, next);
 
         eventually().until(() -> c.files().isEmpty());
+        List.of(a, b, c).forEach(Node::kill);
         assertThat(next.count("repaired.files"))
                 .as("files with all blocks fetched")
+                .isOne();
+        assertThat(next.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void aNodeThatHasLeftGivesBackABlockThatWasDamagedOnEveryVoterAfterwards() throws IOException {
+        putOnAllThree(CONTENT);
+        rig.setRoster(ids(a, b));
+        a.flipBit(MIB);
+        Files.delete(b.files().getFirst().toPath());
+
+        List.of(a, c).forEach(node -> node.store().start());
+
+        eventually().until(() -> c.files().isEmpty());
+        assertThat(a.store().read(NAME, 1, MIB, ByteBuffer.allocate(1), Deadline.after(TIME_TO_SWEEP)))
                 .isOne();
     }
 
     @Test
-    @ExpectedToFail(issue = "A file that has lost a block for good is not mended elsewhere", with = "the other block")
+    void aNodeThatHasLeftGivesWhatItHasOfAFileThatIsWholeNowhereAndThenDropsIt() throws IOException {
+        putOnAllThree(CONTENT);
+        c.flipBit(MIB);
+        byte[] best = Files.readAllBytes(c.files().getFirst().toPath());
+        rig.setRoster(ids(a, b));
+        for (Node voter : List.of(a, b)) {
+            voter.flipBit(0);
+            voter.flipBit(MIB);
+        }
+
+        List.of(a, c).forEach(node -> node.store().start());
+
+        eventually().until(() -> c.files().isEmpty());
+        assertThat(a.files().getFirst()).hasBinaryContent(best);
+    }
+
+    @Test
+    void aNewcomerKeepsTheLastSoundBlockThoughItsCopyHasLostItsFooter() throws IOException {
+        putOnAllThree(CONTENT);
+        a.flipBit(MIB);
+        b.flipBit(MIB);
+        try (var file = new RandomAccessFile(c.files().getFirst(), "rw")) {
+            file.setLength(file.length() - 1);
+        }
+        rig.setRoster(ids(a, b), c.id());
+
+        c.store().start();
+
+        eventually().until(c.groups()::mayBePromoted);
+        assertThat(c.count("repaired.files")).isOne();
+        assertThat(c.read(NAME)).isEqualTo(CONTENT);
+    }
+
+    @Test
     void aBlockThatIsLostEverywhereDoesNotKeepAnotherFromBeingMended() throws IOException {
         putOnAllThree(CONTENT);
         for (Node voter : List.of(a, b, c)) {

@@ -34,12 +34,17 @@ public final class BlockSums {
         }
     }
 
-    /** Adds a stand-in for a whole block that nobody has, with a sum that it fails. */
-    public void addLostBlock(ByteBuffer standIn) {
-        blockCrc.update(standIn.duplicate());
-        size += standIn.remaining();
-        sums.add(~FileFormat.sum(blockCrc, ticket, FileFormat.blocks(size) - 1));
-        blockCrc.reset();
+    /** Adds zeros in place of a whole block that nobody has, with a sum that they fail. */
+    public void addLostBlock(ByteBuffer zeros) {
+        var crc = new CRC32C();
+        crc.update(zeros.duplicate());
+        addDamagedBlock(zeros.remaining(), ~FileFormat.sum(crc, ticket, size / BLOCK_BYTES));
+    }
+
+    /** Adds a whole block that keeps the sum which it had. */
+    public void addDamagedBlock(int length, int sum) {
+        size += length;
+        sums.add(sum);
         endedAt = size;
     }
 

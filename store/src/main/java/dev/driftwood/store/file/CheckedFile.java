@@ -2,6 +2,8 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
@@ -106,6 +108,40 @@ public final class CheckedFile implements AutoCloseable {
             int step = (int) Math.min(STEP_BYTES, end - from);
             sparingTheCarrier(from, step, 0, CheckedFile::endless, () -> verifyStep(from, step));
         }
+    }
+
+    /** The blocks of the range that fail their checksums or are cut off, counted from the one at which it begins. */
+    BitSet damagedBlocks(long offset, long length) throws IOException {
+        var damaged = new BitSet();
+        for (long step = 0; step < length; step += STEP_BYTES) {
+            long end = Math.min(length, step + STEP_BYTES);
+            if (!isSound(offset + step, end - step)) {
+                for (long at = step; at < end; at += BLOCK_BYTES) {
+                    damaged.set((int) (at / BLOCK_BYTES), !isSound(offset + at, 1));
+                }
+            }
+        }
+        return damaged;
+    }
+
+    private boolean isSound(long offset, long length) throws IOException {
+        try {
+            verify(offset, length);
+            return true;
+        } catch (DamagedFileException _) {
+            return false;
+        }
+    }
+
+    /** Fills {@code into} with a block as it lies on the disk, unchecked, and returns the sum that is stored for it. */
+    public int readDamagedBlock(long offset, ByteBuffer into) throws IOException {
+        var sum = new AtomicInteger();
+        sparingTheCarrier(offset, into.remaining(), 0, CheckedFile::endless, () -> {
+            fill(into.slice(), offset);
+            sum.set(storedSum(offset / BLOCK_BYTES));
+            return into.remaining();
+        });
+        return sum.get();
     }
 
     private int verifyStep(long offset, int length) throws IOException {

@@ -1,5 +1,6 @@
 package dev.driftwood.store.file;
 
+import java.util.BitSet;
 import dev.driftwood.store.wire.Ticket;
 import java.util.zip.CRC32C;
 
@@ -30,6 +31,13 @@ public final class FileFormat {
     /** The length on disk of a file with {@code size} bytes of content. */
     public static long lengthOnDisk(long size) {
         return size + blocks(size) * Integer.BYTES + Long.BYTES;
+    }
+
+    /** A bit for each block in so many bytes. */
+    public static BitSet allBlocksOf(long length) {
+        var all = new BitSet();
+        all.set(0, Math.toIntExact(blocks(length)));
+        return all;
     }
 
     static long blocks(long size) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.BitSet;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.load.DiskLoad;
@@ -190,17 +191,43 @@ public final class Shelf {
 
     /**
      * Makes a draft with {@linkplain BlockSums#addLostBlock lost blocks} a durable file, so that the rest of it keeps its
-     * copies. It never replaces a file of full length, whose damaged blocks are all that is left of those.
+     * copies. It does nothing if the file that is here may have a sound block which the draft lacks.
      */
     public void keepRemains(StoredFile file, Draft draft) throws IOException {
         ReentrantLock lock = sealLockOf(file.getTicket());
         lock.lock();
         try {
-            if (!has(file)) {
+            BitSet lost = unsoundBlocks(draft.path(), file, 0, file.getSize());
+            if (lost.stream().allMatch(block -> isProvedUnsound(file, block))) {
                 place(file, draft.path());
             }
         } finally {
             lock.unlock();
+        }
+    }
+
+    private boolean isProvedUnsound(StoredFile file, long block) {
+        try {
+            return !unsoundBlocks(file, block * FileFormat.BLOCK_BYTES, 1).isEmpty();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Reads a range that begins with a block, and says which of its blocks are damaged or absent here.
+     *
+     * @throws IOException if that cannot be told
+     */
+    public BitSet unsoundBlocks(StoredFile file, long offset, long length) throws IOException {
+        return unsoundBlocks(pathOf(file.getTicket()), file, offset, length);
+    }
+
+    private BitSet unsoundBlocks(Path path, StoredFile file, long offset, long length) throws IOException {
+        try (var checked = new CheckedFile(path, file, prefetcher, prefetcher.disk()::backgroundSince)) {
+            return checked.damagedBlocks(offset, length);
+        } catch (NoSuchFileException _) {
+            return FileFormat.allBlocksOf(length);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.store.peer;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.driftwood.store.wire.StoredFile;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -130,10 +131,11 @@ public final class Shards {
         return query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
     }
 
-    /** Whether a version that is still kept reads from this file. */
-    public boolean names(Ticket file, Deadline deadline) {
-        return query(new KeyHash(file.getKeyHash()), Query.newBuilder().setNames(file), BoolValue.parser(), deadline)
-                .getValue();
+    /** Empty unless a version that is still kept reads from this file. */
+    public Optional<StoredFile> fileNamed(Ticket file, Deadline deadline) {
+        Query.Builder query = Query.newBuilder().setFileNamed(file);
+        return Optional.of(query(new KeyHash(file.getKeyHash()), query, StoredFile.parser(), deadline))
+                .filter(StoredFile::hasTicket);
     }
 
     public Optional<WriteResult> endOf(MultipartId upload, Deadline deadline) {

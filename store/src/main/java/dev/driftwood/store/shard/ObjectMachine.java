@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.wire.StoredFile;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
@@ -148,7 +149,7 @@ public final class ObjectMachine implements Machine {
             case LOCATE -> locate(query.getLocate(), view).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
             case STATUS -> status(view, context).toByteString();
-            case NAMES -> BoolValue.of(view.names(query.getNames())).toByteString();
+            case FILE_NAMED -> view.fileNamed(query.getFileNamed()).orElseGet(StoredFile::getDefaultInstance).toByteString();
             case END_OF_MULTIPART ->
                 MultipartEnds.find(table, view.state().getClock(), query.getEndOfMultipart())
                         .map(ObjectMachine::ended)

@@ -189,6 +189,12 @@ public final class ShardView {
         return isOwn(file) && table.get(Keys.file(file)).isPresent();
     }
 
+    public Optional<StoredFile> fileNamed(Ticket file) {
+        return table.get(Keys.file(file))
+                .filter(_ -> isOwn(file))
+                .flatMap(serial -> Rows.get(table, Keys.arrival(Keys.lastNumber(serial)), StoredFile.parser()));
+    }
+
     /** The files that no version reads from, in this state or in any later one, of this shard or of a half of it. */
     public List<Ticket> garbageAmong(List<Ticket> files) {
         long retired = state().getTicketsRetiredBefore();

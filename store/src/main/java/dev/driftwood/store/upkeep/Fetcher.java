@@ -35,68 +35,31 @@ final class Fetcher {
     private final Shards shards;
     private final Shelf shelf;
     private final Puller puller;
-    private final UnheardVoters unheard;
     private final Throttle throttle;
     private final Counter files;
     private final Counter bytes;
 
-    Fetcher(Upkeep.Node node, Puller puller, UnheardVoters unheard, MeterRegistry meters) {
+    Fetcher(Upkeep.Node node, Puller puller, MeterRegistry meters) {
         this.shards = node.shards();
         this.shelf = node.shelf();
         this.puller = puller;
-        this.unheard = unheard;
         this.throttle = new Throttle(node.settings().repairBytesPerSecond());
         this.files = Count.REPAIRED_FILES.in(meters);
         this.bytes = Count.REPAIRED_BYTES.in(meters);
     }
 
     /**
+     * @param offeredBy nodes that have left the shard, and still have a copy
      * @return false if the file or a block of it is lost: none of the {@code voters} has it, though a majority once had. The
      *     rest of the file is then here
      * @throws IOException if it is still missing or damaged, but may yet be had
      */
-    boolean fetch(StoredFile file, Set<NodeId> voters) throws IOException, InterruptedException {
-        List<NodeId> returned =
-                unheard.of(file).stream().filter(puller::isPresent).toList();
+    boolean fetch(StoredFile file, Set<NodeId> voters, Set<NodeId> offeredBy) throws IOException, InterruptedException {
+        List<NodeId> formerHolders = offeredBy.stream().filter(puller::isPresent).toList();
         var asked = new HashSet<>(puller.notGivenUp(voters));
-        asked.addAll(returned);
-        if (fetchFrom(asked, returned, file)) {
-            forget(file);
-            return true;
-        }
-        for (NodeId voter : voters) {
-            if (!asked.contains(voter)) {
-                unheard.add(voter, file);
-            }
-        }
-        for (NodeId voter : returned) {
-            unheard.remove(voter, file);
-        }
-        return false;
-    }
-
-    /** The files that were done without, and that a voter who has since returned may have. */
-    List<StoredFile> worthAnotherTry() throws IOException {
-        var found = new ArrayList<StoredFile>();
-        for (NodeId voter : unheard.all()) {
-            if (puller.isPresent(voter)) {
-                found.addAll(unheard.filesOf(voter));
-            }
-        }
-        return found;
-    }
-
-    /** Says that nobody need be asked for the file any more. */
-    void forget(StoredFile file) throws IOException {
-        for (NodeId voter : unheard.of(file)) {
-            unheard.remove(voter, file);
-        }
-    }
-
-    private boolean fetchFrom(Set<NodeId> asked, List<NodeId> returned, StoredFile file)
-            throws IOException, InterruptedException {
+        asked.addAll(formerHolders);
         try {
-            return shelf.confirm(file) || rebuild(file, asked, returned);
+            return shelf.confirm(file) || rebuild(file, asked, formerHolders);
         } catch (IOException failure) {
             if (puller.isAbsentFrom(asked, file)) {
                 return false;
@@ -105,7 +68,7 @@ final class Fetcher {
         }
     }
 
-    private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> returned)
+    private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> formerHolders)
             throws IOException, InterruptedException {
         shelf.space().demand(file.getSize());
         ByteBuffer part = ByteBuffer.allocate(FileService.CHUNK_BYTES);
@@ -116,14 +79,14 @@ final class Fetcher {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
                 int length = (int) Math.min(most, file.getSize() - at);
-                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part, returned)) {
+                if (salvage(file, at, part.clear().limit(length)) || pull(file, at, part, formerHolders)) {
                     sums.add(part.flip());
                 } else if (length > BLOCK_BYTES) {
                     blockByBlockUntil = at + length;
                     continue;
                 } else if (puller.isLostOn(asked, file, at, length) && !puller.isAbsentFrom(asked, file)) {
                     isWhole = false;
-                    sums.addLostBlock(part.put(new byte[length]).flip());
+                    keepWhatIsLeft(file, at, part, sums);
                 } else {
                     throw new IOException("no other holder gave a sound copy of the bytes at " + at);
                 }
@@ -143,10 +106,16 @@ final class Fetcher {
         return isWhole;
     }
 
-    private boolean salvage(StoredFile file, long offset, ByteBuffer into) {
-        if (!shelf.has(file)) {
-            return false;
+    /** The damaged bytes of a lost block stay as they are, since a person may still make something of them. */
+    private void keepWhatIsLeft(StoredFile file, long offset, ByteBuffer into, BlockSums sums) {
+        try (CheckedFile damaged = shelf.openInBackground(file)) {
+            sums.addDamagedBlock(into.remaining(), damaged.readDamagedBlock(offset, into));
+        } catch (IOException _) {
+            sums.addLostBlock(into.put(new byte[into.remaining()]).flip());
         }
+    }
+
+    private boolean salvage(StoredFile file, long offset, ByteBuffer into) {
         try (CheckedFile damaged = shelf.openInBackground(file)) {
             damaged.read(offset, into);
             return true;
@@ -155,12 +124,12 @@ final class Fetcher {
         }
     }
 
-    private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> returned)
+    private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> formerHolders)
             throws InterruptedException {
         int length = into.remaining();
         throttle.take(length);
         Optional<ByteBuffer> pulled =
-                puller.pullInBackground(file, offset, length, returned, Deadline.after(CHUNK_PATIENCE));
+                puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
         pulled.ifPresent(into::put);
         bytes.increment(pulled.isPresent() ? length : 0);
         return pulled.isPresent();

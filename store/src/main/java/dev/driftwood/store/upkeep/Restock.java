@@ -1,5 +1,8 @@
 package dev.driftwood.store.upkeep;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
@@ -58,9 +61,10 @@ final class Restock implements Chore.Round {
         static final Probation NONE = new Probation(Long.MIN_VALUE, 0);
     }
 
-    private record Want(long serial, Deadline due) {
+    /** @param offeredBy nodes that have left the shard, and still have a copy */
+    private record Want(long serial, Deadline due, Set<NodeId> offeredBy) {
         Want(long serial) {
-            this(serial, Deadline.after(USUAL_LATENESS));
+            this(serial, Deadline.after(USUAL_LATENESS), new HashSet<>());
         }
     }
 
@@ -79,6 +83,16 @@ final class Restock implements Chore.Round {
     /** Returns whether this is news. When the list is full it is dropped, and the scrubber will find it again. */
     synchronized boolean report(StoredFile file) {
         return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, new Want(REPORTED)) == null;
+    }
+
+    /** An offer that is dropped will be made again. */
+    synchronized void noteOffer(StoredFile file, NodeId formerHolder) {
+        var _ = report(file);
+        Optional.ofNullable(wanted.get(file)).ifPresent(want -> want.offeredBy().add(formerHolder));
+    }
+
+    private synchronized Set<NodeId> offersOf(StoredFile file) {
+        return Set.copyOf(Objects.requireNonNull(wanted.get(file)).offeredBy());
     }
 
     synchronized int wantedFiles() {
@@ -172,9 +186,7 @@ final class Restock implements Chore.Round {
         boolean named = node.shards()
                 .readHere(shard, (view, _) -> view.names(file.getTicket()))
                 .orElseThrow(() -> new IOException("the replica is not running"));
-        if (!named) {
-            fetcher.forget(file);
-        } else if (!fetcher.fetch(file, roster.voters()) && isStillNamed(file)) {
+        if (named && !fetcher.fetch(file, roster.voters(), offersOf(file)) && isStillNamed(file)) {
             log.error(
                     "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
                     shard,
@@ -186,7 +198,7 @@ final class Restock implements Chore.Round {
     /** A replica that is catching up names files that the others have rightly collected since. */
     private boolean isStillNamed(StoredFile file) throws IOException {
         try {
-            return node.shards().names(file.getTicket(), Deadline.after(QUERY_PATIENCE));
+            return node.shards().fileNamed(file.getTicket(), Deadline.after(QUERY_PATIENCE)).isPresent();
         } catch (StoreException.Unavailable e) {
             throw new IOException("no voter has it, and the shard cannot say whether it is still needed", e);
         }

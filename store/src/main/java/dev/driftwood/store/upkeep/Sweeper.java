@@ -2,6 +2,9 @@ package dev.driftwood.store.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.Set;
+import java.util.stream.Gatherers;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.map.HashRange;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the files that nobody can need: those of collected versions, of uploads that never committed, and of shards
  * that have left this node. It decides nothing by its own clock that a slow writer could be hurt by: see
- * {@link dev.driftwood.store.shard.ObjectMachine} and {@link Custody}.
+ * {@link dev.driftwood.store.shard.ObjectMachine}, {@link Custody} and {@link FileOffers}.
  */
 final class Sweeper implements Chore.Round {
     private static final Logger log = LoggerFactory.getLogger(Sweeper.class);
@@ -34,8 +37,13 @@ final class Sweeper implements Chore.Round {
     /** However many files there are, looking at them takes at most one part in this many of a core. */
     private static final int REST_PER_WORK = 50;
 
+    /** Handing over a large shard takes long, and must not keep the others' garbage from being collected. */
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(30);
+
+    private static final int OFFERS_AT_ONCE = 8;
+
     private final Upkeep.Node node;
-    private final AwaitedFiles awaited;
+    private final FileOffers offers;
     private final Counter collected;
 
     /** For each range that this pass has found files of but no replica: the hashes whose files may go, if any. */
@@ -43,12 +51,15 @@ final class Sweeper implements Chore.Round {
 
     private long waitingNanos;
 
-    /** @param disowned the range of a shard that, after the doubt began, did not name this node */
-    private record Departure(Custody.Doubt doubt, HashRange disowned) {}
+    /**
+     * @param disowned the range of a shard that, after the doubt began, did not name this node
+     * @param turn when the rest of its files are left to the next pass
+     */
+    private record Departure(Custody.Doubt doubt, HashRange disowned, Set<NodeId> voters, Deadline turn) {}
 
-    Sweeper(Upkeep.Node node, AwaitedFiles awaited, MeterRegistry meters) {
+    Sweeper(Upkeep.Node node, FileOffers offers, MeterRegistry meters) {
         this.node = node;
-        this.awaited = awaited;
+        this.offers = offers;
         this.collected = Count.COLLECTED.in(meters);
     }
 
@@ -80,17 +91,24 @@ final class Sweeper implements Chore.Round {
                 collected.increment(node.shelf().delete(file) ? 1 : 0);
             }
         } else if (absent.computeIfAbsent(range, this::departureFrom).orElse(null)
-                instanceof Departure(var doubt, var disowned)) {
-            for (Ticket file : files) {
-                if (disowned.contains(new KeyHash(file.getKeyHash()))) {
-                    node.custody().drop(file, doubt);
-                }
+                instanceof Departure departure) {
+            for (Ticket file : spareAmong(files, departure)) {
+                node.custody().drop(file, departure.doubt());
             }
         }
         waitingNanos += System.nanoTime() - start;
     }
 
-    /** The files stay for a while, for readers with old maps and in case this node is asked back, and until no voter waits for them. */
+    private List<Ticket> spareAmong(List<Ticket> files, Departure departure) {
+        return files.stream()
+                .filter(file -> departure.disowned().contains(new KeyHash(file.getKeyHash())))
+                .gather(Gatherers.mapConcurrent(OFFERS_AT_ONCE, file -> Optional.of(file)
+                        .filter(_ -> !departure.turn().hasPassed() && offers.isSpare(file, departure.voters()))))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** The files stay for a while, for readers with old maps and in case this node is asked back. */
     private Optional<Departure> departureFrom(HashRange range) {
         Custody.Doubt doubt = node.custody().doubt(range);
         if (System.nanoTime() - doubt.sinceNanos()
@@ -100,12 +118,11 @@ final class Sweeper implements Chore.Round {
         var first = new KeyHash(range.first());
         try {
             Shards.Status status = node.shards().status(first, Deadline.after(QUERY_PATIENCE));
-            if (!status.roster().names(node.self())
-                    && !awaited.mayBeAwaited(status.range(), status.roster(), Deadline.after(QUERY_PATIENCE))) {
+            if (!status.roster().names(node.self())) {
                 log.info(
-                        "Deleting the files of {}, which has left this node",
+                        "Deleting the files that {} can do without, since it has left this node",
                         node.shards().of(first));
-                return Optional.of(new Departure(doubt, status.range()));
+                return Optional.of(new Departure(doubt, status.range(), status.roster().voters(), Deadline.after(LONGEST_TURN)));
             }
         } catch (StoreException.Unavailable _) {
             // It may be a member, as below.

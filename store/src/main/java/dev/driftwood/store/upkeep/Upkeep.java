@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the chores: four for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the chores: three for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class Upkeep implements Losses, AutoCloseable {
@@ -73,18 +73,15 @@ public final class Upkeep implements Losses, AutoCloseable {
     }
 
     public Upkeep(Node node, Transport transport, Puller puller, MeterRegistry meters) {
-        var unheard = new UnheardVoters(node.settings().folder().resolve("unheard"));
-        var awaited = new AwaitedFiles(transport, unheard);
-        awaited.serve();
+        var offers = new FileOffers(node, transport, puller, this::noteOffer);
         this.node = node;
-        this.fetcher = new Fetcher(node, puller, unheard, meters);
+        this.fetcher = new Fetcher(node, puller, meters);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
-                new Chore("store-ask-returned", RESTING_INTERVAL, this::askReturnedVoters),
                 new Chore(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
@@ -92,7 +89,8 @@ public final class Upkeep implements Losses, AutoCloseable {
                 new Chore(
                         "store-sweep",
                         Clockwork.periodFor(node.settings()),
-                        unlessStarved(new Sweeper(node, awaited, meters))));
+                        unlessStarved(new Sweeper(node, offers, meters))));
+        offers.serve();
     }
 
     public void start() {
@@ -122,12 +120,10 @@ public final class Upkeep implements Losses, AutoCloseable {
         }
     }
 
-    private void askReturnedVoters() throws IOException {
-        for (StoredFile file : fetcher.worthAnotherTry()) {
-            Crew crew = crews.get(node.shards().of(file.getTicket()));
-            if (crew != null) {
-                crew.restock().report(file);
-            }
+    private void noteOffer(StoredFile file, NodeId formerHolder) {
+        Crew crew = crews.get(node.shards().of(file.getTicket()));
+        if (crew != null) {
+            crew.restock().noteOffer(file, formerHolder);
         }
     }
 
