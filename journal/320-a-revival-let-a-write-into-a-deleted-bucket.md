@@ -23,4 +23,4 @@ first half, which is how the second half was found. It was not tried on real nod
 
 ## Cost
 
-None outside a revival. No format has changed, but the catalog's machine has one more rule. Reviving a *shard* can still lose its fence, as it can any other entry.
+None outside a revival. No format has changed, but the catalog's machine has one more rule. Reviving a *shard* is [entry 384](384-a-revived-shard-loses-its-fence.md).

@@ -10,12 +10,17 @@ A deletion's fence is an entry in each shard's log, and a revival can lose it li
 
 ## Fix
 
-None was tried. A revived shard would have to refuse writes until it has been fenced again from the catalog.
+A shard records the last era in which it had all of its fences. In a later one it applies no write to a bucket, and tells the writer its era. The writer then reads the catalog, and gives the shard
+the revision of every segment as its fence. A deletion's mark is published before its fence is set, so those are at least as high as whatever was lost. The command names the era, so one that is held up
+past another revival does not count.
 
 ## Test
 
-`BucketsTest.aShardThatIsRevivedFromBeforeADeletionStillRefusesALateWrite` is expected to fail.
+In `BucketsTest`: `aShardThatIsRevivedFromBeforeADeletionStillRefusesALateWrite`, `aRevivedShardAppliesNoWriteThatWasPreparedBeforeADeletion` and `fencesThatWereReadBeforeASecondRevivalDoNotCountAfterIt`.
+Each was seen to fail on the old code. The scripted log's revival now moves the shard to its next era, as a real one does.
 
 ## Cost
 
-None.
+The first write to a bucket at a revived shard takes two more entries, and needs the catalog. There is a new command, `restore_fences`, and a new field in a shard's state and in its replies.
+
+A revival can still lose the delete of an object, as it can any write. That object is then back, even if its bucket has been deleted since.

@@ -4,6 +4,7 @@ import static dev.driftwood.store.BucketEntries.BUCKETS;
 import static dev.driftwood.store.BucketEntries.liveIn;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
+import java.util.List;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section.Entry;
@@ -102,6 +103,11 @@ final class BucketPasses implements BucketGate {
             }
             return next.map(Pass.class::cast);
         }
+
+        @Override
+        public List<SegmentRevision> latestFences(Deadline deadline) {
+            return catalog.latest(deadline).revisions();
+        }
     }
 
     private record SystemPass() implements Pass {
@@ -122,6 +128,11 @@ final class BucketPasses implements BucketGate {
 
         @Override
         public Optional<Pass> renew(Deadline deadline) {
+            throw new IllegalStateException("the system's bucket is never fenced");
+        }
+
+        @Override
+        public List<SegmentRevision> latestFences(Deadline deadline) {
             throw new IllegalStateException("the system's bucket is never fenced");
         }
     }

@@ -39,6 +39,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and the entry is still unchanged. A revival can lose a mark's removal, so a mark from before one is made anew. No clock takes part. A fence is for a whole segment, so that a shard keeps a fixed number
  * of them. Writers to the segment's other buckets read the catalog again, and go on.
  *
+ * <p><b>Why a revived shard lets no late write in.</b> It may have lost fences, so it takes no write to a bucket until it has been
+ * given the revisions that the catalog had after the revival. A mark is published before its fence is set, so those are as high.
+ *
  * <p><b>Why a crash leaves it whole or gone.</b> One change of the entry decides. Until then the bucket exists with all of its
  * settings, and anybody may remove the mark, which a writer does after a short wait.
  *

@@ -192,7 +192,6 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
-    @ExpectedToFail(issue = "A revived shard can take a write to a deleted bucket", with = "the late write")
     void aShardThatIsRevivedFromBeforeADeletionStillRefusesALateWrite() {
         holdUpTheWriteWhile(() -> {
             Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
@@ -201,6 +200,38 @@ class BucketsTest extends StoreScenario {
         });
 
         assertThat(outsider.store().write(PUT, deadline())).as("the late write").isEqualTo(NO_SUCH_BUCKET);
+        assertGone();
+    }
+
+    @Test
+    void aRevivedShardAppliesNoWriteThatWasPreparedBeforeADeletion() {
+        try (PreparedWrite prepared = outsider.store().prepare(PUT, deadline()).orElseThrow()) {
+            Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+            assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+            revival.run();
+            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
+
+            assertThat(b.store().createBucket("second", deadline())).isTrue();
+            var other = new Mutation.Put(ObjectName.of("second", "photo"), TEXT, Metadata.NONE, Condition.ALWAYS);
+            assertThat(b.store().write(other, deadline())).isInstanceOf(WriteResult.Written.class);
+            assertThat(rig.log.applyPrepared(PHOTO.hash(), prepared.command())).isEmpty();
+        }
+    }
+
+    @Test
+    void fencesThatWereReadBeforeASecondRevivalDoNotCountAfterIt() {
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        var proposals = new AtomicInteger();
+        outsider.groups().intercept((_, _, isProposal) -> {
+            if (isProposal && proposals.incrementAndGet() == 2) {
+                Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+                assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+                revival.run();
+            }
+        });
+
+        assertThat(outsider.store().write(PUT, deadline())).isEqualTo(NO_SUCH_BUCKET);
+        assertGone();
     }
 
     @ParameterizedTest

@@ -67,6 +67,7 @@ final class ScriptedLog {
     private HashRange range = HashRange.ALL;
     private MemoryTable upperHalf = new MemoryTable();
     private Era mapsEra = new Era(0);
+    private Era shardsEra = new Era(0);
     private int queries;
     private int applied;
     private long proposedBytes;
@@ -109,6 +110,7 @@ final class ScriptedLog {
     private synchronized void reviveShard(MemoryTable from) {
         tables = from;
         table = from.of(ObjectMachine.ID);
+        shardsEra = shardsEra.next();
     }
 
     synchronized Roster roster() {
@@ -196,7 +198,7 @@ final class ScriptedLog {
     }
 
     private synchronized Context context() {
-        return new Context(SHARD, 0, roster, range);
+        return new Context(SHARD, shardsEra.firstIndex(), roster, range);
     }
 
     /** The log as one node sees it. Nobody leads, so the shard's clock moves only when the test moves it. */

@@ -43,7 +43,15 @@ public final class Snapshot {
 
     /** The state of the segment from which {@link #get} answers for this name. Its revision rises with every change. */
     public SegmentRevision revisionFor(Section<?> section, String name) {
-        Segment segment = segment(Segment.numberFor(section.keyOf(name)));
+        return revisionOf(segment(Segment.numberFor(section.keyOf(name))));
+    }
+
+    /** The state of every segment. */
+    public List<SegmentRevision> revisions() {
+        return segments.stream().map(Snapshot::revisionOf).toList();
+    }
+
+    private static SegmentRevision revisionOf(Segment segment) {
         return SegmentRevision.newBuilder()
                 .setSegment(segment.number())
                 .setRevision(segment.revision())

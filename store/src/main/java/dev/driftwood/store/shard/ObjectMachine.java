@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.StoredFile;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
@@ -89,7 +90,8 @@ public final class ObjectMachine implements Machine {
         Table table = callers.of(ID);
         ShardState before = Rows.state(table);
         ShardState.Builder state = before.toBuilder();
-        if (refusal(write, table, state, context.roster()).isPresent()
+        if (mayLackItsFence(write, state, context)
+                || refusal(write, table, state, context.roster()).isPresent()
                 || !(new KeyChange(table, state, write, Era.of(context.index())).apply()
                         instanceof WriteResult.Written written)) {
             return OptionalLong.empty();
@@ -112,6 +114,7 @@ public final class ObjectMachine implements Machine {
                 Applied.newBuilder().setMore(new Ageing(table, state, context.range()).tick(command.getTick()));
             case CRAMPED -> note(command.getCramped(), state);
             case FENCE -> fence(command.getFence(), table, context);
+            case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART -> ended(MultipartEnds.abort(table, state.getClock(), command.getAbortMultipart()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
@@ -181,6 +184,9 @@ public final class ObjectMachine implements Machine {
         if (earlier.isPresent()) {
             return ended(earlier.get());
         }
+        if (mayLackItsFence(write, state, context)) {
+            return Applied.newBuilder().setUnfencedEra(Era.of(context.index()).number());
+        }
         Optional<Refusal> refusal = refusal(write, table, state, context.roster());
         if (refusal.isPresent()) {
             return Applied.newBuilder().setRefusal(refusal.get());
@@ -244,6 +250,19 @@ public final class ObjectMachine implements Machine {
             table.put(Keys.fence(least.getSegment()), Keys.number(least.getRevision()));
         }
         return Applied.newBuilder().setLastHash(context.range().last());
+    }
+
+    private static boolean mayLackItsFence(Write write, ShardState.Builder state, Context context) {
+        return write.hasAdmittedBy() && state.getFencedEra() < Era.of(context.index()).number();
+    }
+
+    private static Applied.Builder restoreFences(
+            RestoreFences fences, Table table, ShardState.Builder state, Context context) {
+        for (SegmentRevision least : fences.getLeastList()) {
+            var _ = fence(least, table, context);
+        }
+        state.setFencedEra(Math.max(state.getFencedEra(), fences.getEra()));
+        return Applied.newBuilder();
     }
 
     private static boolean isMajorityCramped(ShardState.Builder state, Roster roster) {

@@ -1,5 +1,6 @@
 package dev.driftwood.store.write;
 
+import java.util.List;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.util.Optional;
@@ -24,5 +25,8 @@ public interface BucketGate {
 
         /** A pass for the same bucket from a later state of the catalog, or nothing if it has been deleted. */
         Optional<Pass> renew(Deadline deadline);
+
+        /** Fences that are as high as any which a deletion had set before this call. */
+        List<SegmentRevision> latestFences(Deadline deadline);
     }
 }

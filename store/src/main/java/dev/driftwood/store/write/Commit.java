@@ -1,5 +1,6 @@
 package dev.driftwood.store.write;
 
+import dev.driftwood.store.wire.RestoreFences;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -126,7 +127,11 @@ final class Commit implements AutoCloseable {
                 if (applied.hasResult()) {
                     return ended(applied);
                 }
-                adaptTo(applied.getRefusal(), write, bytes);
+                if (applied.hasUnfencedEra()) {
+                    restoreFences(applied.getUnfencedEra());
+                } else {
+                    adaptTo(applied.getRefusal(), write, bytes);
+                }
             }
         } catch (StoreException failure) {
             throw withDoubt(failure);
@@ -187,6 +192,19 @@ final class Commit implements AutoCloseable {
             case NO_ROOM -> throw new StoreException.DiskFull("the disks of " + shard + " are full");
             case BYTES_UNKNOWN -> content(write).getSharedBuilder().setBytes(bytes);
             case REFUSAL_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("an unknown refusal: upgrade");
+        }
+    }
+
+    /** Doubt about this command is no doubt about the write. */
+    private void restoreFences(int era) {
+        var fences = RestoreFences.newBuilder()
+                .setEra(era)
+                .addAllLeast(pass.orElseThrow().latestFences(patience.deadline()));
+        boolean wasInDoubt = inDoubt;
+        try {
+            var _ = send(Command.newBuilder().setRestoreFences(fences).build());
+        } finally {
+            inDoubt = wasInDoubt;
         }
     }
 
