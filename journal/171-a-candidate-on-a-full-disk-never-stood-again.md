@@ -34,4 +34,4 @@ A closed replica serves no reads. A failed sync of an object's file or of a witn
 
 ## What was tried against it
 
-A second reader traced refusals during a cut, a snapshot's installation, a split and a discard, and checked that a closed replica's files are not swept. No loss was found, by reading. On a disk that turns read-only the node still stops, at its next write of the ledger.
+A second reader traced refusals during a cut, a snapshot's installation, a split and a discard, and checked that a closed replica's files are not swept. No loss was found, by reading. On a disk that turned read-only the node still stopped, which [entry 387](387-a-read-only-disk-stops-its-node.md) mends.

@@ -26,8 +26,7 @@ it has missed more than fits, or its ballast is gone, reads wait for room or for
 
 ## What stays open
 
-That last wait is a known issue in the README, and `OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` shows it. A fix would let a new leader
-serve reads before its first entry is committed, when it knows that all before it are. That was not tried.
+[Entry 416](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md) ends a part of that last wait, and describes the rest.
 
 ## What was tried against it
 

@@ -2,20 +2,22 @@
 
 ## How it showed
 
-It was found by reading [entry 171](171-a-candidate-on-a-full-disk-never-stood-again.md), whose replicas wait for such a disk. It has not been seen.
+It was found by reading [entry 171](171-a-candidate-on-a-full-disk-never-stood-again.md), whose replicas wait for such a disk. In a test, a node whose folder turned read-only stopped with status 70.
 
 ## Cause
 
-`Register.write` takes every failure for a failed sync, and stops the node. That includes a file that cannot be opened for writing. Nothing saved is lost.
+`Register.write` took every failure for a failed sync, even a file that could not be opened for writing. Reading a register opened it for writing too, and gave it its full size. So on a full or
+read-only disk a witness could not even read its record of a peer, which every message from that peer needs.
 
 ## Fix
 
-None was tried.
+A refusal for want of room, or by a read-only disk, leaves the value before it. The ledger's write is tried again every second, which to the protocol is a slow sync. A witness that cannot write a record does not answer.
+Reading writes nothing.
 
 ## Test
 
-None was written. It needs a node in a process of its own, on a file system that turns read-only.
+`OutOfRoomTest.aNodeWhoseDiskTurnsReadOnlyWaitsForItAndLosesNothing` and `aWitnessFileThatTakesNoWritesNeitherStopsItsNodeNorKeepsItFromStarting`. Both were seen to fail on the old code.
 
 ## Cost
 
-None.
+None. Any other failure of that write still stops the node.

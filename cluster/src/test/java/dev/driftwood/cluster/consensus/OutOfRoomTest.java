@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -146,7 +148,6 @@ class OutOfRoomTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A disk without a free byte elects no leader that can serve", with = "Cannot read from")
     void aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte() throws Exception {
         Path disk = Files.createDirectory(folder.resolve("n2"));
         mountDisk(disk, "size=128m");
@@ -156,6 +157,56 @@ class OutOfRoomTest {
 
             assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
                     .isEqualTo("saved");
+            assertThat(cluster.node(2).query(ByteString.EMPTY, TIME_TO_GO_WRONG.multipliedBy(2)))
+                    .isEqualTo("saved");
+        }
+    }
+
+    /** The restart leaves the new leader unaware that its last entry is committed. */
+    @Test
+    @ExpectedToFail(issue = "A disk without a free byte cannot settle a write that is in doubt", with = "Cannot read from")
+    void aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt() throws Exception {
+        Path disk = Files.createDirectory(folder.resolve("n2"));
+        mountDisk(disk, "size=128m");
+        try (var cluster = clusterWithASavedWrite()) {
+            fill(disk);
+            cluster.node(0).append("more");
+            cluster.node(0).stop();
+            cluster.node(1).stop();
+            cluster.node(1).start();
+
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG)).contains("more");
+        }
+    }
+
+    @Test
+    void aNodeWhoseDiskTurnsReadOnlyWaitsForItAndLosesNothing() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            mountReadOnly(folder.resolve("n2"));
+            cluster.node(0).stop();
+            assertThatThrownBy(() -> cluster.node(1).append("refused", TIME_TO_GO_WRONG))
+                    .isInstanceOf(NotApplied.class);
+            unmountAll();
+
+            assertThat(cluster.node(1).append("more")).isEqualTo(2);
+            assertNothingIsLostByARestart(cluster, "saved", "more");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ledger", "witnessed"})
+    void aWitnessFileThatTakesNoWritesNeitherStopsItsNodeNorKeepsItFromStarting(String name) throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            mountReadOnly(find(folder.resolve("n2"), name).getFirst());
+            assertThat(cluster.node(0).append("more")).isEqualTo(2);
+            cluster.node(2).stop();
+            cluster.node(2).start();
+            cluster.node(1).stop();
+            cluster.node(1).start();
+            assertThat(cluster.node(0).append("most")).isEqualTo(3);
+            unmountAll();
+
+            assertNothingIsLostByARestart(cluster, "saved", "more", "most");
         }
     }
 

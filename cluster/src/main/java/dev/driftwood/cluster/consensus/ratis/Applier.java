@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import dev.driftwood.cluster.consensus.Context;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
@@ -114,6 +115,10 @@ final class Applier extends BaseStateMachine {
         flushed = new SingleFileSnapshotInfo(tokenFile, applied.getTerm(), applied.getIndex());
     }
 
+    Context context() {
+        return state.context();
+    }
+
     boolean isQuiet() {
         return quietAt.hasPassed();
     }
@@ -211,8 +216,14 @@ final class Applier extends BaseStateMachine {
         Roster before = state.context().roster();
         Set<NodeId> voters = RatisTerms.nodesInEntry(configuration.getPeersList());
         Set<NodeId> listeners = RatisTerms.nodesInEntry(configuration.getListenersList());
-        boolean same = voters.equals(before.voters()) && listeners.equals(before.listeners());
-        return same || configuration.getOldPeersCount() > 0 ? before : new Roster(index, voters, listeners);
+        return repeats(configuration, before) || configuration.getOldPeersCount() > 0
+                ? before
+                : new Roster(index, voters, listeners);
+    }
+
+    static boolean repeats(RaftConfigurationProto configuration, Roster roster) {
+        return RatisTerms.nodesInEntry(configuration.getPeersList()).equals(roster.voters())
+                && RatisTerms.nodesInEntry(configuration.getListenersList()).equals(roster.listeners());
     }
 
     @FunctionalInterface

@@ -3,6 +3,9 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
+import dev.driftwood.cluster.consensus.Context;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupFailure;
@@ -65,6 +68,41 @@ public final class Leadership {
         boolean led = info.isLeader() && info.isLeaderReady();
         long committed = division.getRaftLog().getLastCommittedIndex();
         return led && info.getCurrentTerm() == term ? Optional.of(new LogPosition(term, committed)) : Optional.empty();
+    }
+
+    /**
+     * The last entry that readers must see, if this replica leads, with the leader's term. That is the last committed one.
+     * If full disks keep a new leader from committing its first entry, it does not know how far its predecessors got. But
+     * its log has all that they committed, so that does not matter if the rest of the log would change nothing.
+     */
+    public Optional<LogPosition> readIndexAsLeader() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return commitAsLeader().or(() -> {
+            Context applied = applier.context();
+            boolean isCurrent = info.isLeader() && !followers.hasRoom() && changesNothingAfter(applied);
+            return isCurrent && info.getCurrentTerm() == term
+                    ? Optional.of(new LogPosition(term, applied.index()))
+                    : Optional.empty();
+        });
+    }
+
+    /** Each leader's first entry repeats the configuration. */
+    private boolean changesNothingAfter(Context applied) {
+        RaftLog entries = division.getRaftLog();
+        try {
+            for (long index = entries.getNextIndex() - 1; index > applied.index(); index--) {
+                LogEntryProto entry = entries.get(index);
+                if (entry == null
+                        || !entry.hasConfigurationEntry()
+                        || !Applier.repeats(entry.getConfigurationEntry(), applied.roster())) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException | IllegalStateException _) {
+            return false;
+        }
     }
 
     /** Whether a majority has room on its disks, as far as a leader knows. */

@@ -118,6 +118,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         if (!own.guardElection() || !own.maySupport(RatisTerms.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
+        if (!host.reserve().hasRoomToLead()) {
+            throw new Undelivered("this replica could not write its first entry, and would have to close");
+        }
         NodeId voter = recipient(request.getServerRequest());
         long term = request.getCandidateTerm();
         if (!request.getPreVote() && (term <= own.lastDoubtfulTerm() || !own.awaitVoteWitnessed(term))) {

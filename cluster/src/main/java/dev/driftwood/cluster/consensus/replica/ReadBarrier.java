@@ -83,7 +83,10 @@ final class ReadBarrier {
             return Optional.empty();
         }
         if (leader.get().equals(host.self())) {
-            return confirmedCommit(Map.of(), deadline).filter(commit -> raft.awaitApplied(commit.index(), deadline));
+            return raft.leadership()
+                    .readIndexAsLeader()
+                    .filter(last -> isUnchallenged(last.term(), Map.of(), deadline))
+                    .filter(last -> raft.awaitApplied(last.index(), deadline));
         }
         try {
             var request = BarrierRequest.newBuilder().setGroup(group.value()).setTerm(raft.latestPossibleTerm());

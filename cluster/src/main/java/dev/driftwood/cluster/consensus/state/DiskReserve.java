@@ -105,6 +105,12 @@ public final class DiskReserve {
         }
     }
 
+    /** Whether a new leader could write its first entry here. */
+    public boolean hasRoomToLead() {
+        keepRoomForVotes();
+        return usableBytes() >= CRUMB_BYTES / 2;
+    }
+
     /** What {@link #isFull} last found. */
     public boolean wasFull() {
         return full;

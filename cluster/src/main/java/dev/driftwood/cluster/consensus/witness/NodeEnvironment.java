@@ -195,22 +195,28 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
-        register(file).write(value);
+        try {
+            register(file).write(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         onSynced.run();
     }
 
-    /** Opens the file, and gives it its full size if it is new. */
-    Register create(String file) throws IOException {
-        var register = new Register(identity.stateDir().resolve(file));
-        registers.put(file, register);
-        return register;
+    /** Gives the file its full size if it is new. */
+    void create(String file) throws IOException {
+        register(file).allocate();
     }
 
     /** The protocol uses each file from one thread at a time, so no file is opened twice. */
     private Register register(String file) {
         try {
             Register open = registers.get(file);
-            return open != null ? open : create(file);
+            if (open == null) {
+                open = new Register(identity.stateDir().resolve(file));
+                registers.put(file, open);
+            }
+            return open;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -228,7 +234,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
         });
     }
 
-    /** A record that cannot be opened, as on a full disk, fails only this call. */
+    /** A record that cannot be written, as on a full disk, fails only this call. */
     private <R> R answer(Consumer<Consumer<Optional<R>>> handler, Deadline deadline) throws CallFailed, IOException {
         var reply = new CompletableFuture<Optional<R>>();
         try {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
@@ -40,6 +41,8 @@ final class ProgressReporter {
     /** While its rounds are on time, a disk never has less than this left of its lease. */
     private static final Duration USUAL_LEASE_LEFT =
             WitnessProtocol.LEASE.minus(IDLE_INTERVAL).minus(BUSY_INTERVAL);
+
+    private static final Duration REFUSED_WRITE_PAUSE = Duration.ofSeconds(1);
 
     private final WitnessEnvironment node;
     private final BootRecord boot;
@@ -119,7 +122,7 @@ final class ProgressReporter {
     /** Call it before any round. Two copies of a disk get different generations, and both are later than their own last. */
     void beginGeneration(Runnable onSynced) {
         long next = (((generation >> Integer.SIZE) + 1) << Integer.SIZE) | Integer.toUnsignedLong(node.randomInt());
-        node.sync(LEDGER_FILE, ledger(next, syncedCounter).toByteArray(), () -> {
+        syncLedger(ledger(next, syncedCounter).toByteArray(), () -> {
             generation = next;
             onSynced.run();
         });
@@ -270,10 +273,22 @@ final class ProgressReporter {
         }
         forgetGroupsThatHaveLeft(node.replicas());
         long counter = syncedCounter + 1;
-        node.sync(LEDGER_FILE, round.configuration().encode(generation, counter).toByteArray(), () -> {
+        syncLedger(round.configuration().encode(generation, counter).toByteArray(), () -> {
             syncedCounter = counter;
             announce(round);
         });
+    }
+
+    /** To the protocol, a disk that takes no writes for a while is one whose sync is slow. */
+    private void syncLedger(byte[] ledger, Runnable onSynced) {
+        try {
+            node.sync(LEDGER_FILE, ledger, onSynced);
+        } catch (UncheckedIOException e) {
+            if (!OutOfRoom.isShownBy(e)) {
+                throw e;
+            }
+            node.schedule(REFUSED_WRITE_PAUSE, () -> syncLedger(ledger, onSynced));
+        }
     }
 
     /** From this round on, the counter shows up any copy that still has their replicas. */

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
 import java.io.IOException;
@@ -26,25 +27,40 @@ final class Register {
     private static final int HEADER_BYTES = 20;
 
     private final Path path;
+    private boolean hasFullSize;
     private long sequence;
     private byte[] value = new byte[0];
 
+    /** It writes nothing, so that a disk which takes no writes can still tell what it holds. */
     Register(Path path) throws IOException {
         this.path = path;
-        // A power cut can leave a new file short. What it does hold still counts.
-        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-            byte[] found = Files.readAllBytes(path);
-            if (found.length < FILE_BYTES) {
-                file.seek(found.length);
-                file.write(new byte[FILE_BYTES - found.length]);
-            }
+        if (Files.notExists(path)) {
+            return;
+        }
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            // A power cut or a full disk can leave a new file short. What it does hold still counts.
+            byte[] slots = Arrays.copyOf(Files.readAllBytes(path), FILE_BYTES);
             // A write syncs only its own range, and a killed process may not even have done that.
             file.getFD().sync();
             SealedFile.syncFolder(path.resolveSibling(""));
-            byte[] slots = Arrays.copyOf(found, FILE_BYTES);
+            hasFullSize = file.length() >= FILE_BYTES;
             adoptIfNewer(ByteBuffer.wrap(slots, 0, SLOT_BYTES).slice());
             adoptIfNewer(ByteBuffer.wrap(slots, SLOT_BYTES, SLOT_BYTES).slice());
         }
+    }
+
+    /** Takes all the room that it will ever need. */
+    void allocate() throws IOException {
+        if (hasFullSize) {
+            return;
+        }
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(file.length());
+            file.write(new byte[(int) Math.max(0, FILE_BYTES - file.length())]);
+            file.getFD().sync();
+        }
+        SealedFile.syncFolder(path.resolveSibling(""));
+        hasFullSize = true;
     }
 
     /** Empty if nothing was ever written, or both slots are damaged. */
@@ -52,11 +68,16 @@ final class Register {
         return sequence == 0 ? Optional.empty() : Optional.of(value);
     }
 
-    /** Returns once the value would survive a power cut. */
-    void write(byte[] next) {
+    /**
+     * Returns once the value would survive a power cut.
+     *
+     * @throws IOException if the disk has refused it. The value before it stands, and the next write goes to the same slot
+     */
+    void write(byte[] next) throws IOException {
         if (next.length > SLOT_BYTES - HEADER_BYTES) {
             throw Fatal.stop(next.length + " bytes do not fit in " + path, null);
         }
+        allocate();
         var slot = ByteBuffer.allocate(HEADER_BYTES + next.length);
         slot.putInt(0).putInt(FORMAT).putLong(sequence + 1).putInt(next.length).put(next);
         slot.putInt(0, checksum(slot, next.length));
@@ -64,6 +85,9 @@ final class Register {
             file.seek((sequence + 1) % 2 * SLOT_BYTES);
             file.write(slot.array());
         } catch (IOException e) {
+            if (OutOfRoom.isShownBy(e)) {
+                throw e;
+            }
             throw Fatal.stop("cannot sync " + path, e);
         }
         sequence++;

@@ -208,6 +208,14 @@ public final class WitnessService {
             }
         }
 
+        private void syncBacklog() {
+            try {
+                syncLatest();
+            } catch (UncheckedIOException _) {
+                // Those who were waiting get no answer, and will testify again.
+            }
+        }
+
         private void finishSync(long writes) {
             if (!isOldCopy) {
                 boot.noteWitnessed(id.toString(), writes);
@@ -222,7 +230,7 @@ public final class WitnessService {
                 isSyncing = !waiting.isEmpty();
                 if (isSyncing) {
                     // The caller of this sync has its answer, and must not wait for the next.
-                    node.schedule(Duration.ZERO, this::syncLatest);
+                    node.schedule(Duration.ZERO, this::syncBacklog);
                 }
             }
             served.forEach(each -> each.onKept().accept(each.record()));

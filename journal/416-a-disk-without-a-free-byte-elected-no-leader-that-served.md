@@ -1,0 +1,31 @@
+# A disk without a free byte elected no leader that could serve
+
+## How it showed
+
+Another program had taken all of one voter's disk, ballast included, and the leader stopped. The other two were a majority, and every read failed. [Entry 176](176-a-full-holder-served-no-reads.md) left that open.
+
+## Cause
+
+A leader served reads only once it had committed an entry of its own term, which the full voter could not take. And if the full voter won the election, it could not write that entry, and closed.
+
+## Fix
+
+A replica without room for a first entry does not stand. A leader that full disks keep from committing serves reads if the rest of its log, beyond what it has applied, only repeats the configuration.
+Its log has all that was ever committed, so its state then has every saved write. It confirms its term with a majority, as for any read.
+
+## Test
+
+`OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` was expected to fail until now, and passes. It was not tried on real nodes.
+
+## Cost
+
+Only the leader answers such reads. A candidate looks at its disk before each request for a vote.
+
+## What stays open
+
+The new leader may have a write that it does not know to be committed, because the old one stopped just after it, or because it has restarted itself. Two histories then look alike to it and to the full voter.
+In one, the old leader synced the write and confirmed it, so it must be shown. In the other, the old leader never synced it, and can return and be elected by the full voter, so it must not be shown.
+Only something that the full voter saves can rule the second out. It could save, in place, a promise to vote for no shorter log. That was not built: it changes who can be elected, and would leave the write on one disk.
+
+Reads also wait if the full voter has the longer log, since only it can win, or if it restarts, since it opens no replica without room.
+`aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt` shows the first of these three, and is expected to fail. It would fail in another way if the read gave the older value.
