@@ -26,5 +26,4 @@ One case of `StalledDiskTest` had a single get wait for as long as the disk was 
 
 Each query or command for a replica on the same node starts a virtual thread, and each step of an upload changes threads. Neither was measured.
 
-A call into the kernel or RocksDB that blocks is still not interrupted, where a request makes it on its own thread: opening a file to read it, and
-looking up the layout of an open version in the table here. No run has shown those to hang.
+[Entry 417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) does the same for opening a file, and for finding a version.

@@ -206,6 +206,7 @@ final class ScriptedLog {
         private final NodeId self;
         private Predicate<Replica> promotion = _ -> true;
         private volatile Interceptor interceptor = (_, _, _) -> {};
+        private volatile Runnable beforeLocalRead = () -> {};
         private BooleanSupplier behind = () -> false;
 
         View(NodeId self) {
@@ -214,6 +215,10 @@ final class ScriptedLog {
 
         void intercept(Interceptor next) {
             interceptor = next;
+        }
+
+        void beforeEachLocalRead(Runnable interlude) {
+            beforeLocalRead = interlude;
         }
 
         boolean isBehind() {
@@ -308,6 +313,7 @@ final class ScriptedLog {
 
         @Override
         public <T> T read(MachineId id, BiFunction<TableView, Context, T> reader) {
+            beforeLocalRead.run();
             return ScriptedLog.this.read(reader);
         }
     }

@@ -201,10 +201,6 @@ public final class Copies {
         }
         reservedBytes -= victim.file().getSize();
         watched.put(victim.file(), victim.readings());
-        try {
-            victim.copy().delete();
-        } catch (IOException failure) {
-            log.warn("Could not delete a cached copy: {}", failure.toString());
-        }
+        victim.copy().delete();
     }
 }

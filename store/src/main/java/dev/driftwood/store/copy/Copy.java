@@ -88,7 +88,7 @@ final class Copy {
         return chunks.nextClearBit(first.index()) > last.index();
     }
 
-    /** @return false if the disk is full, or the copy has been dropped */
+    /** @return false if the disk is full or slow, or the copy has been dropped */
     boolean keep(Chunk chunk, ByteBuffer content) {
         try {
             bytes.write(chunk.start(), content);
@@ -119,7 +119,7 @@ final class Copy {
         upstream = Upstream.getDefaultInstance();
     }
 
-    void delete() throws IOException {
+    void delete() {
         bytes.delete();
     }
 

@@ -31,8 +31,17 @@ final class DiskWriters {
      * @param ifLate is given the result of a write that ends after its caller has stopped waiting
      */
     static <T> T run(Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate) throws IOException {
+        return runOn(POOL, write, patience, ifLate);
+    }
+
+    /** For a write that nobody waits for. */
+    static void start(Runnable write) {
+        POOL.execute(write);
+    }
+
+    static <T> T runOn(Executor threads, Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate) throws IOException {
         var result = new CompletableFuture<T>();
-        POOL.execute(() -> {
+        threads.execute(() -> {
             try {
                 if (!result.isDone()) {
                     T made = write.run();

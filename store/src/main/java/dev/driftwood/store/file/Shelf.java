@@ -64,6 +64,8 @@ public final class Shelf {
             Executors.newCachedThreadPool(
                     Thread.ofPlatform().name("disk-", 0).daemon().factory()),
             System::nanoTime));
+    private final DiskLookUps lookUps = new DiskLookUps();
+    private final OptionalWrites copyWrites = new OptionalWrites();
     private final List<ReentrantLock> sealLocks =
             Stream.generate(ReentrantLock::new).limit(SEAL_LOCKS).toList();
 
@@ -88,25 +90,34 @@ public final class Shelf {
         return prefetcher.disk().load();
     }
 
-    /** @throws NoSuchFileException if it is not here */
+    /**
+     * @throws NoSuchFileException if it is not here
+     * @throws DiskTooSlowException if the disk has not found it within a second. It goes on looking
+     */
     public CheckedFile open(StoredFile file) throws IOException {
         return open(file, System::nanoTime);
     }
 
     /** @param since when the work that needs a read began. Older work is served first */
     public CheckedFile open(StoredFile file, LongSupplier since) throws IOException {
-        return new CheckedFile(pathOf(file.getTicket()), file, prefetcher, since);
+        return new CheckedFile(found(file), file, prefetcher, since);
     }
 
     /** For repair and scrubbing, whose reads yield to all others. */
     public CheckedFile openInBackground(StoredFile file) throws IOException {
-        return open(file, prefetcher.disk()::backgroundSince);
+        return new CheckedFile(pathOf(file.getTicket()), file, prefetcher, prefetcher.disk()::backgroundSince);
     }
 
     /** See {@link Prefetcher#start}. */
     public boolean prefetch(StoredFile file, long offset, long length, long since, Optional<Duration> timeLeft)
             throws IOException {
-        return prefetcher.start(pathOf(file.getTicket()), file.getSize(), offset, length, since, timeLeft);
+        return prefetcher.start(found(file), file.getSize(), offset, length, since, timeLeft);
+    }
+
+    private Path found(StoredFile file) throws DiskTooSlowException {
+        Path path = pathOf(file.getTicket());
+        lookUps.awaitFound(path);
+        return path;
     }
 
     /** Whether the file is here at its full length. Its bytes are not read. */
@@ -129,7 +140,7 @@ public final class Shelf {
     }
 
     public SparseFile sparse(StoredFile file) throws IOException {
-        return new SparseFile(copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher);
+        return new SparseFile(copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher, lookUps, copyWrites);
     }
 
     /** Stores a part of a file that another node wrote. Chunks may repeat; {@link #seal} checks the whole. */

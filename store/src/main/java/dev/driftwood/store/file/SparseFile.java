@@ -4,6 +4,8 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
@@ -19,6 +21,8 @@ import java.util.zip.CRC32C;
  * that has not arrived fails its checksum like any other wrong one. Thread-safe.
  */
 public final class SparseFile {
+    private static final Logger log = LoggerFactory.getLogger(SparseFile.class);
+
     /** The holders have the same bytes. */
     private static final Duration PATIENCE_WITH_THE_DISK = Duration.ofSeconds(1);
 
@@ -26,21 +30,35 @@ public final class SparseFile {
     private final StoredFile file;
     private final DiskSpace space;
     private final Prefetcher prefetcher;
+    private final DiskLookUps lookUps;
+    private final OptionalWrites writes;
 
-    SparseFile(Path path, StoredFile file, DiskSpace space, Prefetcher prefetcher) throws IOException {
+    SparseFile(Path path, StoredFile file, DiskSpace space, Prefetcher prefetcher, DiskLookUps lookUps, OptionalWrites writes) throws IOException {
         this.path = path;
         this.file = file;
         this.space = space;
         this.prefetcher = prefetcher;
+        this.lookUps = lookUps;
+        this.writes = writes;
+        var _ = writes.run(this::create, Files::deleteIfExists);
+    }
+
+    private Path create() throws IOException {
         space.demand(file.getSize());
         try (FileChannel channel = FileChannel.open(path, CREATE_NEW, WRITE)) {
             ByteBuffer footer = ByteBuffer.allocate(Long.BYTES).putLong(0, FileFormat.FOOTER);
             space.write(channel, footer, FileFormat.lengthOnDisk(file.getSize()) - Long.BYTES);
         }
+        return path;
     }
 
-    /** Stores whole blocks, and leaves the buffer's position where it is. */
+    /** Stores whole blocks, and leaves the buffer's position where it is. A late write goes on, so the bytes must never change. */
     public void write(long offset, ByteBuffer blocks) throws IOException {
+        ByteBuffer own = blocks.duplicate();
+        var _ = writes.run(() -> store(offset, own), _ -> {});
+    }
+
+    private int store(long offset, ByteBuffer blocks) throws IOException {
         int length = blocks.remaining();
         long first = offset / BLOCK_BYTES;
         ByteBuffer sums = ByteBuffer.allocate((int) FileFormat.blocks(length) * Integer.BYTES);
@@ -53,10 +71,12 @@ public final class SparseFile {
             space.write(channel, blocks.duplicate(), offset);
             space.write(channel, sums.flip(), file.getSize() + first * Integer.BYTES);
         }
+        return length;
     }
 
     /** As {@link CheckedFile#read}. */
     public void read(long offset, ByteBuffer into) throws IOException {
+        lookUps.awaitFound(path);
         try (CheckedFile checked = new CheckedFile(path, file, prefetcher, System::nanoTime)) {
             Deadline deadline = Deadline.after(PATIENCE_WITH_THE_DISK);
             checked.read(offset, into, 0, () -> deadline);
@@ -65,14 +85,28 @@ public final class SparseFile {
 
     /** Whether the range can be read without the disk. */
     public boolean isInPageCache(long offset, int length) {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return PageCache.holds(channel, offset, length);
+        try {
+            lookUps.awaitFound(path);
+            try (FileChannel channel = FileChannel.open(path)) {
+                return PageCache.holds(channel, offset, length);
+            }
         } catch (IOException _) {
             return false;
         }
     }
 
-    public void delete() throws IOException {
-        Files.deleteIfExists(path);
+    /** A slow disk is left to do it later. */
+    public void delete() {
+        try {
+            var _ = writes.run(() -> Files.deleteIfExists(path), _ -> {});
+        } catch (IOException _) {
+            DiskWriters.start(() -> {
+                try {
+                    Files.deleteIfExists(path);
+                } catch (IOException failure) {
+                    log.warn("Could not delete a cached copy: {}", failure.toString());
+                }
+            });
+        }
     }
 }

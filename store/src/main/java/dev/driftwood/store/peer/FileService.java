@@ -1,5 +1,6 @@
 package dev.driftwood.store.peer;
 
+import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -147,6 +148,8 @@ public final class FileService {
                 range.getIsBackground() ? shelf.openInBackground(range.getFile()) : shelf.open(range.getFile())) {
             file.read(range.getOffset(), into);
             return Status.DONE;
+        } catch (DiskTooSlowException _) {
+            return Status.NO_SOUND_COPY;
         } catch (IOException failure) {
             losses.report(range.getFile(), failure);
             return switch (failure) {

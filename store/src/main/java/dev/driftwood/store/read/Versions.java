@@ -1,5 +1,8 @@
 package dev.driftwood.store.read;
 
+import java.io.IOException;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.file.DiskLookUps;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
@@ -108,15 +111,23 @@ public final class Versions {
                 : Optional.empty();
     }
 
-    /** Asks no other node. */
+    /** Asks no other node. It is empty too if the disk is too slow. */
     Optional<Layout> layoutHere(Pin pin, long offset) {
         Layout known = layouts.getIfPresent(pin);
         if (known != null && known.explains(offset)) {
             return Optional.of(known);
         }
-        return shards.readHere(shards.of(pin.name().hash()), (view, _) -> view.locate(request(pin, offset)))
-                .filter(Located::hasVersion)
-                .map(located -> remember(pin, located));
+        ShardId shard = shards.of(pin.name().hash());
+        if (!shards.isHere(shard)) {
+            return Optional.empty();
+        }
+        try {
+            return DiskLookUps.run(() -> shards.readHere(shard, (view, _) -> view.locate(request(pin, offset))))
+                    .filter(Located::hasVersion)
+                    .map(located -> remember(pin, located));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
     }
 
     /** Only the shard can say that a version is gone: a replica that lacks it may just be behind. */
