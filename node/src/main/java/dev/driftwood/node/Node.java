@@ -1,5 +1,6 @@
 package dev.driftwood.node;
 
+import dev.driftwood.store.file.RetiredFiles;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.RatisGroups;
@@ -47,6 +48,7 @@ final class Node implements AutoCloseable {
     private final Gateway gateway;
 
     Node(NodeConfig config, Identity identity) throws IOException {
+        identity.retiredFolders().forEach(retired -> RetiredFiles.keep(config.store().folder(), retired));
         own(new SpareCarriers());
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var maps = new MapCache(config.dataDir());

@@ -52,7 +52,7 @@ public final class Shelf {
 
     private static final int SEAL_LOCKS = 1024;
     private static final int BATCH = 256;
-    private static final String FOLDER_PREFIX = "hash-";
+    static final String FOLDER_PREFIX = "hash-";
     private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{16}-[0-9a-f]{16}");
 
     private final Path root;
