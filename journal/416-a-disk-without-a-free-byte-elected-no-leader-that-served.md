@@ -16,6 +16,8 @@ Its log has all that was ever committed, so its state then has every saved write
 ## Test
 
 `OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` was expected to fail until now, and passes. It was not tried on real nodes.
+The first form of the fix broke `anElectionOnADiskWithoutAFreeByteLosesNothingAndEndsOnceThereIsRoom`: a leader was now elected the moment that there was room, and refused a write because
+the disks still counted as full. Candidates and voters now look at their disks afresh.
 
 ## Cost
 

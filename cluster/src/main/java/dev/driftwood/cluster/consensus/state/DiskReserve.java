@@ -105,9 +105,17 @@ public final class DiskReserve {
         }
     }
 
+    /** An election may follow at once on the making of room, and its winner must not go by how full the disks were. */
+    public void prepareForElection() {
+        if (full) {
+            replenish();
+        }
+        keepRoomForVotes();
+    }
+
     /** Whether a new leader could write its first entry here. */
     public boolean hasRoomToLead() {
-        keepRoomForVotes();
+        prepareForElection();
         return usableBytes() >= CRUMB_BYTES / 2;
     }
 
