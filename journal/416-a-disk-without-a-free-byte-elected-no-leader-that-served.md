@@ -17,7 +17,7 @@ Its log has all that was ever committed, so its state then has every saved write
 
 `OutOfRoomTest.aMajorityServesReadsAfterAnElectionThoughOneOfItHasNoFreeByte` was expected to fail until now, and passes. It was not tried on real nodes.
 The first form of the fix broke `anElectionOnADiskWithoutAFreeByteLosesNothingAndEndsOnceThereIsRoom`: a leader was now elected the moment that there was room, and refused a write because
-the disks still counted as full. Candidates and voters now look at their disks afresh.
+the disks still counted as full. Every look at a full disk now also notices that it has room again.
 
 ## Cost
 

@@ -201,7 +201,7 @@ final class Inbound {
                 throw new Refused("this replica has voted in that term");
             }
             configurations.check();
-            host.reserve().prepareForElection();
+            host.reserve().keepRoomForVotes();
             RequestVoteRequestProto admitted = voter.admit(request);
             wakeFor(RaftPeerId.valueOf(admitted.getServerRequest().getRequestorId()));
             return server.requestVote(admitted);

@@ -97,7 +97,11 @@ public final class DiskReserve {
         return full;
     }
 
+    /** An election may follow at once on the making of room, so this also notices that the disk is no longer full. */
     public void keepRoomForVotes() {
+        if (full) {
+            replenish();
+        }
         long usable = usableBytes();
         lastUsableBytes = usable;
         if (usable < FULL_BELOW_BYTES) {
@@ -105,17 +109,9 @@ public final class DiskReserve {
         }
     }
 
-    /** An election may follow at once on the making of room, and its winner must not go by how full the disks were. */
-    public void prepareForElection() {
-        if (full) {
-            replenish();
-        }
-        keepRoomForVotes();
-    }
-
     /** Whether a new leader could write its first entry here. */
     public boolean hasRoomToLead() {
-        prepareForElection();
+        keepRoomForVotes();
         return usableBytes() >= CRUMB_BYTES / 2;
     }
 
