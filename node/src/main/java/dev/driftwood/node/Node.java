@@ -1,6 +1,5 @@
 package dev.driftwood.node;
 
-import dev.driftwood.store.file.RetiredFiles;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.RatisGroups;
@@ -20,6 +19,7 @@ import dev.driftwood.invocation.trigger.TriggerService;
 import dev.driftwood.node.config.NodeConfig;
 import dev.driftwood.node.config.Share;
 import dev.driftwood.store.ReplicatedStore;
+import dev.driftwood.store.file.RetiredFiles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -48,7 +48,8 @@ final class Node implements AutoCloseable {
     private final Gateway gateway;
 
     Node(NodeConfig config, Identity identity) throws IOException {
-        identity.retiredFolders().forEach(retired -> RetiredFiles.keep(config.store().folder(), retired));
+        identity.retiredFolders()
+                .forEach(retired -> RetiredFiles.keep(config.store().folder(), retired));
         own(new SpareCarriers());
         var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var maps = new MapCache(config.dataDir());

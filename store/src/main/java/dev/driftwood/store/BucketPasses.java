@@ -4,7 +4,6 @@ import static dev.driftwood.store.BucketEntries.BUCKETS;
 import static dev.driftwood.store.BucketEntries.liveIn;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
-import java.util.List;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section.Entry;
@@ -15,6 +14,7 @@ import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.write.BucketGate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** The writers' side of the protocol in {@link Buckets}: a pass comes only from a state in which the bucket is open. */

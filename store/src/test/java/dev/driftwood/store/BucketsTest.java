@@ -23,7 +23,6 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;

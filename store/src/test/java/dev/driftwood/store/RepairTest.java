@@ -6,13 +6,12 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.RandomAccessFile;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.FileService;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -27,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that takes no writes costs time, and nothing that it holds. */
 class OutOfRoomTest {
@@ -164,7 +164,9 @@ class OutOfRoomTest {
 
     /** The restart leaves the new leader unaware that its last entry is committed. */
     @Test
-    @ExpectedToFail(issue = "A disk without a free byte cannot settle a write that is in doubt", with = "Cannot read from")
+    @ExpectedToFail(
+            issue = "A disk without a free byte cannot settle a write that is in doubt",
+            with = "Cannot read from")
     void aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt() throws Exception {
         Path disk = Files.createDirectory(folder.resolve("n2"));
         mountDisk(disk, "size=128m");
@@ -175,7 +177,8 @@ class OutOfRoomTest {
             cluster.node(1).stop();
             cluster.node(1).start();
 
-            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG)).contains("more");
+            assertThat(cluster.node(1).query(ByteString.EMPTY, TIME_TO_GO_WRONG))
+                    .contains("more");
         }
     }
 

@@ -39,7 +39,9 @@ class RetiredFilesTest {
         eventually().until(() -> new Holder(node).files().isEmpty());
         node.stop();
 
-        assertThat(data.resolve("retired/objects")).as("the retired member's files").exists();
+        assertThat(data.resolve("retired/objects"))
+                .as("the retired member's files")
+                .exists();
         FileTree.link(data.resolve("retired/objects"), node.objectsDir());
         FileTree.delete(data.resolve("members"));
         Files.createDirectory(data.resolve("members"));

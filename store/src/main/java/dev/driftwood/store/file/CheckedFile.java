@@ -2,8 +2,6 @@ package dev.driftwood.store.file;
 
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 
-import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
@@ -11,12 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;

@@ -39,7 +39,8 @@ final class DiskWriters {
         POOL.execute(write);
     }
 
-    static <T> T runOn(Executor threads, Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate) throws IOException {
+    static <T> T runOn(Executor threads, Write<T> write, Supplier<Deadline> patience, Undoing<T> ifLate)
+            throws IOException {
         var result = new CompletableFuture<T>();
         threads.execute(() -> {
             try {

@@ -1,7 +1,7 @@
 package dev.driftwood.store.file;
 
-import java.util.BitSet;
 import dev.driftwood.store.wire.Ticket;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 
 /**

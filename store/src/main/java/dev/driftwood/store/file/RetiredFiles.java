@@ -41,7 +41,11 @@ public final class RetiredFiles {
             Files.move(draft, kept, ATOMIC_MOVE);
             SealedFile.syncFolder(retired);
         } catch (IOException failure) {
-            log.warn("{} will not have its object files. If you need them, copy {} now: {}", retired, shelf, failure.toString());
+            log.warn(
+                    "{} will not have its object files. If you need them, copy {} now: {}",
+                    retired,
+                    shelf,
+                    failure.toString());
         }
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.util.BitSet;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.load.DiskLoad;
@@ -20,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -140,7 +140,8 @@ public final class Shelf {
     }
 
     public SparseFile sparse(StoredFile file) throws IOException {
-        return new SparseFile(copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher, lookUps, copyWrites);
+        return new SparseFile(
+                copies.resolve(UUID.randomUUID().toString()), file, space, prefetcher, lookUps, copyWrites);
     }
 
     /** Stores a part of a file that another node wrote. Chunks may repeat; {@link #seal} checks the whole. */

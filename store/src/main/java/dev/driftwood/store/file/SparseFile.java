@@ -4,8 +4,6 @@ import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
@@ -15,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A disposable copy of a file, in {@link FileFormat}, whose blocks arrive in any order and are never synced. A block
@@ -33,7 +33,14 @@ public final class SparseFile {
     private final DiskLookUps lookUps;
     private final OptionalWrites writes;
 
-    SparseFile(Path path, StoredFile file, DiskSpace space, Prefetcher prefetcher, DiskLookUps lookUps, OptionalWrites writes) throws IOException {
+    SparseFile(
+            Path path,
+            StoredFile file,
+            DiskSpace space,
+            Prefetcher prefetcher,
+            DiskLookUps lookUps,
+            OptionalWrites writes)
+            throws IOException {
         this.path = path;
         this.file = file;
         this.space = space;

@@ -1,6 +1,5 @@
 package dev.driftwood.store.peer;
 
-import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -13,6 +12,7 @@ import dev.driftwood.store.file.CheckedFile;
 import dev.driftwood.store.file.Custody;
 import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.DiskFullException;
+import dev.driftwood.store.file.DiskTooSlowException;
 import dev.driftwood.store.file.FileFormat;
 import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;

@@ -2,8 +2,6 @@ package dev.driftwood.store.peer;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.driftwood.store.wire.StoredFile;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -38,6 +36,7 @@ import dev.driftwood.store.wire.Scan;
 import dev.driftwood.store.wire.Scanned;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.ShardStatus;
+import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
 import java.time.Duration;
 import java.util.List;

@@ -1,12 +1,11 @@
 package dev.driftwood.store.read;
 
-import java.io.IOException;
-import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.store.file.DiskLookUps;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.RequestCoalescer;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.file.DiskLookUps;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
@@ -17,6 +16,7 @@ import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Version;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;

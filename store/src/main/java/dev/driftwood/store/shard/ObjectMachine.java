@@ -1,8 +1,5 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.store.wire.RestoreFences;
-import dev.driftwood.store.wire.StoredFile;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Era;
@@ -23,10 +20,12 @@ import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Numbered;
 import dev.driftwood.store.wire.Query;
 import dev.driftwood.store.wire.Refusal;
+import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Result;
 import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.ShardStatus;
+import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -152,7 +151,10 @@ public final class ObjectMachine implements Machine {
             case LOCATE -> locate(query.getLocate(), view).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
             case STATUS -> status(view, context).toByteString();
-            case FILE_NAMED -> view.fileNamed(query.getFileNamed()).orElseGet(StoredFile::getDefaultInstance).toByteString();
+            case FILE_NAMED ->
+                view.fileNamed(query.getFileNamed())
+                        .orElseGet(StoredFile::getDefaultInstance)
+                        .toByteString();
             case END_OF_MULTIPART ->
                 MultipartEnds.find(table, view.state().getClock(), query.getEndOfMultipart())
                         .map(ObjectMachine::ended)
@@ -253,7 +255,8 @@ public final class ObjectMachine implements Machine {
     }
 
     private static boolean mayLackItsFence(Write write, ShardState.Builder state, Context context) {
-        return write.hasAdmittedBy() && state.getFencedEra() < Era.of(context.index()).number();
+        return write.hasAdmittedBy()
+                && state.getFencedEra() < Era.of(context.index()).number();
     }
 
     private static Applied.Builder restoreFences(

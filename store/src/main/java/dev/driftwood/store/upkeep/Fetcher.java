@@ -18,7 +18,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +54,8 @@ final class Fetcher {
      * @throws IOException if it is still missing or damaged, but may yet be had
      */
     boolean fetch(StoredFile file, Set<NodeId> voters, Set<NodeId> offeredBy) throws IOException, InterruptedException {
-        List<NodeId> formerHolders = offeredBy.stream().filter(puller::isPresent).toList();
+        List<NodeId> formerHolders =
+                offeredBy.stream().filter(puller::isPresent).toList();
         var asked = new HashSet<>(puller.notGivenUp(voters));
         asked.addAll(formerHolders);
         try {

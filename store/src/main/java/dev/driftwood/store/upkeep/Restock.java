@@ -1,11 +1,9 @@
 package dev.driftwood.store.upkeep;
 
-import java.util.Set;
-import java.util.HashSet;
-import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.object.StoreException;
@@ -13,11 +11,13 @@ import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -198,7 +198,9 @@ final class Restock implements Chore.Round {
     /** A replica that is catching up names files that the others have rightly collected since. */
     private boolean isStillNamed(StoredFile file) throws IOException {
         try {
-            return node.shards().fileNamed(file.getTicket(), Deadline.after(QUERY_PATIENCE)).isPresent();
+            return node.shards()
+                    .fileNamed(file.getTicket(), Deadline.after(QUERY_PATIENCE))
+                    .isPresent();
         } catch (StoreException.Unavailable e) {
             throw new IOException("no voter has it, and the shard cannot say whether it is still needed", e);
         }

@@ -2,11 +2,9 @@ package dev.driftwood.store.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import java.util.Set;
-import java.util.stream.Gatherers;
-import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.file.Custody;
@@ -22,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,8 +90,7 @@ final class Sweeper implements Chore.Round {
             for (Ticket file : garbage.get()) {
                 collected.increment(node.shelf().delete(file) ? 1 : 0);
             }
-        } else if (absent.computeIfAbsent(range, this::departureFrom).orElse(null)
-                instanceof Departure departure) {
+        } else if (absent.computeIfAbsent(range, this::departureFrom).orElse(null) instanceof Departure departure) {
             for (Ticket file : spareAmong(files, departure)) {
                 node.custody().drop(file, departure.doubt());
             }
@@ -102,8 +101,11 @@ final class Sweeper implements Chore.Round {
     private List<Ticket> spareAmong(List<Ticket> files, Departure departure) {
         return files.stream()
                 .filter(file -> departure.disowned().contains(new KeyHash(file.getKeyHash())))
-                .gather(Gatherers.mapConcurrent(OFFERS_AT_ONCE, file -> Optional.of(file)
-                        .filter(_ -> !departure.turn().hasPassed() && offers.isSpare(file, departure.voters()))))
+                .gather(Gatherers.mapConcurrent(
+                        OFFERS_AT_ONCE,
+                        file -> Optional.of(file)
+                                .filter(_ ->
+                                        !departure.turn().hasPassed() && offers.isSpare(file, departure.voters()))))
                 .flatMap(Optional::stream)
                 .toList();
     }
@@ -122,7 +124,8 @@ final class Sweeper implements Chore.Round {
                 log.info(
                         "Deleting the files that {} can do without, since it has left this node",
                         node.shards().of(first));
-                return Optional.of(new Departure(doubt, status.range(), status.roster().voters(), Deadline.after(LONGEST_TURN)));
+                return Optional.of(
+                        new Departure(doubt, status.range(), status.roster().voters(), Deadline.after(LONGEST_TURN)));
             }
         } catch (StoreException.Unavailable _) {
             // It may be a member, as below.

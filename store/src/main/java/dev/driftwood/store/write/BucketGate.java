@@ -1,8 +1,8 @@
 package dev.driftwood.store.write;
 
-import java.util.List;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.wire.SegmentRevision;
+import java.util.List;
 import java.util.Optional;
 
 /** Lets writes into buckets. */

@@ -1,6 +1,5 @@
 package dev.driftwood.store.write;
 
-import dev.driftwood.store.wire.RestoreFences;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -19,6 +18,7 @@ import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
 import dev.driftwood.store.wire.Refusal;
+import dev.driftwood.store.wire.RestoreFences;
 import dev.driftwood.store.wire.Ticket;
 import dev.driftwood.store.wire.Write;
 import dev.driftwood.store.write.BucketGate.Pass;

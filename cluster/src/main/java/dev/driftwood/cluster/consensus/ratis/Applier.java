@@ -2,11 +2,11 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import static org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import dev.driftwood.cluster.consensus.Context;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;

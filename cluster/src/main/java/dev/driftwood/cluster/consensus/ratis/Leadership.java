@@ -3,11 +3,9 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
-import dev.driftwood.cluster.consensus.Context;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.GroupFailure;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -24,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -33,6 +32,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,7 @@
 package dev.driftwood.cluster.consensus.witness;
 
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.Testimony;

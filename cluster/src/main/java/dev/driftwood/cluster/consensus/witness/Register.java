@@ -1,8 +1,8 @@
 package dev.driftwood.cluster.consensus.witness;
 
-import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
