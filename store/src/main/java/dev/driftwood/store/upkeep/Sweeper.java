@@ -90,16 +90,17 @@ final class Sweeper implements Chore.Round {
             for (Ticket file : garbage.get()) {
                 collected.increment(node.shelf().delete(file) ? 1 : 0);
             }
-        } else if (absent.computeIfAbsent(range, this::departureFrom).orElse(null) instanceof Departure departure) {
-            for (Ticket file : spareAmong(files, departure)) {
-                node.custody().drop(file, departure.doubt());
+        } else {
+            Optional<Departure> departure = absent.computeIfAbsent(range, this::departureFrom);
+            if (departure.isPresent()) {
+                dropSpare(files, departure.get());
             }
         }
         waitingNanos += System.nanoTime() - start;
     }
 
-    private List<Ticket> spareAmong(List<Ticket> files, Departure departure) {
-        return files.stream()
+    private void dropSpare(List<Ticket> files, Departure departure) throws IOException {
+        List<Ticket> spare = files.stream()
                 .filter(file -> departure.disowned().contains(new KeyHash(file.getKeyHash())))
                 .gather(Gatherers.mapConcurrent(
                         OFFERS_AT_ONCE,
@@ -108,6 +109,9 @@ final class Sweeper implements Chore.Round {
                                         !departure.turn().hasPassed() && offers.isSpare(file, departure.voters()))))
                 .flatMap(Optional::stream)
                 .toList();
+        for (Ticket file : spare) {
+            node.custody().drop(file, departure.doubt());
+        }
     }
 
     /** The files stay for a while, for readers with old maps and in case this node is asked back. */

@@ -38,6 +38,9 @@ public final class DiskReserve {
     private static final long SLICE_BYTES = 2 * MIB;
     private static final Duration SLICE_INTERVAL = Duration.ofMillis(150);
 
+    /** A quota refuses the ballast though the disk has room. */
+    private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(250);
+
     /** Enough for a new leader's first entry, which cannot wait for the next slice. */
     private static final long CRUMB_BYTES = 256 << 10;
 
@@ -53,6 +56,7 @@ public final class DiskReserve {
     private final Path ballast;
     private final Path folder;
     private volatile boolean full;
+    private Deadline nextReplenishing = Deadline.after(Duration.ZERO);
     private Deadline nextSlice = Deadline.after(Duration.ZERO);
 
     public DiskReserve(Path folder, long configuredBytes) throws IOException {
@@ -126,8 +130,8 @@ public final class DiskReserve {
     }
 
     /** Takes the reserve back, and stops being full, if there is room again. */
-    public synchronized void replenish() {
-        if (!full || usableBytes() < ROOMY_ABOVE_BYTES) {
+    private synchronized void replenish() {
+        if (!full || !nextReplenishing.hasPassed() || usableBytes() < ROOMY_ABOVE_BYTES) {
             return;
         }
         try (var out = new FileOutputStream(ballast.toFile())) {
@@ -137,6 +141,7 @@ public final class DiskReserve {
             }
             full = false;
         } catch (IOException _) {
+            nextReplenishing = Deadline.after(REST_AFTER_REFUSAL);
             makeRoom();
         }
     }
