@@ -1,4 +1,4 @@
-# A reply can escape the budget for clients
+# A reply could escape the budget for clients
 
 ## How it showed
 
@@ -6,15 +6,16 @@ It was found by reading, and then shown in a test of `Client` alone.
 
 ## Cause
 
-To give back a part, `Client.release` closes all its leases and takes a smaller one. If that fails, what it still holds is not charged.
+To give back a part, `Client.release` closed all its leases and took a smaller one. If that failed, what it still held was not charged.
 
 ## Fix
 
-None was tried. A lease would have to be able to shrink, which changes the `Budget` that every module uses.
+A lease can shrink, so a connection gives back only what it no longer holds, and takes nothing anew.
 
 ## Test
 
-`ClientMemoryTest.whatAConnectionStillHoldsStaysChargedWhenItReleasesTheRest` is expected to fail. It does not race: the second lease is refused because the strangers' part is full.
+`ClientMemoryTest.whatAConnectionStillHoldsStaysChargedWhenItReleasesTheRest` failed before, and now checks the exact charge. It does not race: a second lease would be
+refused because the strangers' part is full.
 
 ## Cost
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -167,7 +167,7 @@ public final class Budget {
         double mostWaste = 0;
         for (Lease lease : borrowed) {
             Borrower holder = Objects.requireNonNull(lease.borrower);
-            double waste = (double) holder.overdueNanos() * lease.units;
+            double waste = (double) holder.overdueNanos() * lease.units.get();
             if (waste > mostWaste && !holder.equals(taker) && (!sparesKeys || holder.isStranger())) {
                 worst = lease;
                 mostWaste = waste;
@@ -190,15 +190,23 @@ public final class Budget {
 
     /** Bytes that were taken. Any thread may close it, any number of times. */
     public final class Lease implements AutoCloseable {
-        private final int units;
+        private final AtomicInteger units;
         private final @Nullable Lease ofWhole;
         private final @Nullable Borrower borrower;
-        private final AtomicBoolean closed = new AtomicBoolean();
 
         private Lease(int units, @Nullable Lease ofWhole, @Nullable Borrower borrower) {
             this.borrower = borrower;
-            this.units = units;
+            this.units = new AtomicInteger(units);
             this.ofWhole = ofWhole;
+        }
+
+        /** Gives back all but so many bytes, which nobody else can take meanwhile. */
+        public void shrinkTo(long bytes) {
+            int kept = units(Math.min(bytes, capacityBytes()));
+            freeUnits.release(Math.max(0, units.getAndAccumulate(kept, Math::min) - kept));
+            if (ofWhole != null) {
+                ofWhole.shrinkTo(bytes);
+            }
         }
 
         @Override
@@ -206,11 +214,9 @@ public final class Budget {
             if (borrowed != null) {
                 borrowed.remove(this);
             }
-            if (closed.compareAndSet(false, true)) {
-                freeUnits.release(units);
-                if (ofWhole != null) {
-                    ofWhole.close();
-                }
+            freeUnits.release(units.getAndSet(0));
+            if (ofWhole != null) {
+                ofWhole.close();
             }
         }
     }

@@ -32,12 +32,15 @@ final class Client implements Borrower {
     private static final int PATIENCE_WITH_A_KEY = 3;
     private static final long NOT_WAITING = Long.MIN_VALUE;
 
+    /** A lease, and how many bytes it stands for. Those may be more than the budget has. */
+    private record Cover(Budget.Lease lease, long bytes) {}
+
     private final Channel channel;
     private final Budget budget;
     private final long patienceNanos;
     private final AtomicLong delayNanos = new AtomicLong();
     private final AtomicLong waitingSince = new AtomicLong(NOT_WAITING);
-    private final List<Budget.Lease> leases = new ArrayList<>();
+    private final List<Cover> covers = new ArrayList<>();
     private volatile boolean isStranger = true;
     private long heldBytes;
     private long coveredBytes = UNCHARGED_BYTES;
@@ -110,7 +113,7 @@ final class Client implements Borrower {
             if (lease.isEmpty()) {
                 return false;
             }
-            leases.add(lease.get());
+            covers.add(new Cover(lease.get(), lacking));
             coveredBytes += lacking;
         }
         heldBytes += bytes;
@@ -119,9 +122,8 @@ final class Client implements Borrower {
 
     synchronized void release(long bytes) {
         heldBytes -= bytes;
-        if (!leases.isEmpty() && coveredBytes - heldBytes > LEAST_LEASE_BYTES) {
-            closeLeases();
-            var _ = hold(0);
+        if (coveredBytes - heldBytes > LEAST_LEASE_BYTES) {
+            coverOnly(heldBytes);
         }
     }
 
@@ -147,12 +149,20 @@ final class Client implements Borrower {
 
     synchronized void close() {
         isClosed = true;
-        closeLeases();
+        coverOnly(0);
     }
 
-    private void closeLeases() {
-        leases.forEach(Budget.Lease::close);
-        leases.clear();
-        coveredBytes = UNCHARGED_BYTES;
+    private void coverOnly(long bytes) {
+        while (!covers.isEmpty() && coveredBytes > bytes) {
+            Cover last = covers.removeLast();
+            coveredBytes -= last.bytes();
+            if (coveredBytes < bytes) {
+                last.lease().shrinkTo(bytes - coveredBytes);
+                covers.add(new Cover(last.lease(), bytes - coveredBytes));
+                coveredBytes = bytes;
+            } else {
+                last.lease().close();
+            }
+        }
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.testing.ExpectedToFail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -195,7 +194,6 @@ class ClientMemoryTest {
 
     /** The room that it gives back is of no use to it as a stranger, which stands in for losing that room to another. */
     @Test
-    @ExpectedToFail(issue = "A reply can escape the budget for clients", with = "bytes charged")
     void whatAConnectionStillHoldsStaysChargedWhenItReleasesTheRest() {
         Budget budget = Budget.forClients("held", 256 * KIB, 64 * KIB);
         var client = new Client(new EmbeddedChannel(), budget, LONG);
@@ -208,7 +206,9 @@ class ClientMemoryTest {
 
         client.release(64 * KIB);
 
-        assertThat(budget.usedBytes()).as("bytes charged").isGreaterThan(chargedToTheOther);
+        assertThat(budget.usedBytes()).as("bytes charged").isEqualTo(chargedToTheOther + 56 * KIB);
+        client.close();
+        assertThat(budget.usedBytes()).isEqualTo(chargedToTheOther);
     }
 
     @Test
