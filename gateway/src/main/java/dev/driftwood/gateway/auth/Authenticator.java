@@ -110,8 +110,13 @@ public final class Authenticator {
         return callerFor(FormSignature.signerOf(fields, owner));
     }
 
-    public void requireUnexpired(Instant expires) throws RequestFailure {
+    /** @param expires what the policy of the form with these fields says */
+    public void requireUnexpired(Map<String, String> fields, Instant expires) throws RequestFailure {
         urlLifetime.check(expires, clock.instant());
+        Optional<Instant> signed = FormSignature.signedAt(fields);
+        if (signed.isPresent()) {
+            urlLifetime.checkLife(signed.get(), expires);
+        }
     }
 
     /** The credentials that a caller has proved to hold. */

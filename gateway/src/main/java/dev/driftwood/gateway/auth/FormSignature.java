@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.auth;
 
+import java.util.Optional;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.gateway.http.ErrorCode;
@@ -14,7 +16,7 @@ final class FormSignature {
     /** @param fields by their names, in lower case */
     static Credentials signerOf(Map<String, String> fields, Credentials owner) throws RequestFailure {
         String policy = fields.get("policy");
-        if (policy != null && fields.getOrDefault("x-amz-algorithm", "").equals(SignatureV4.ALGORITHM)) {
+        if (policy != null && isVersion4(fields)) {
             SignatureV4 signature = SignatureV4.fromForm(fields);
             Credentials signer = owner.named(signature.accessKey());
             new SignatureChain(signer.secretKey(), signature.timestamp(), signature.scope())
@@ -32,5 +34,14 @@ final class FormSignature {
             throw Hashes.wrongSignature();
         }
         return signer;
+    }
+
+    /** Version 2 does not say. The day is part of the signing key, so a holder cannot move the time to another. */
+    static Optional<Instant> signedAt(Map<String, String> fields) throws RequestFailure {
+        return isVersion4(fields) ? Optional.of(SignatureV4.fromForm(fields).signedAt()) : Optional.empty();
+    }
+
+    private static boolean isVersion4(Map<String, String> fields) {
+        return fields.getOrDefault("x-amz-algorithm", "").equals(SignatureV4.ALGORITHM);
     }
 }

@@ -114,13 +114,16 @@ record SignatureV4(
         return new SignatureV4(parts.group(1), parts.group(2), timestamp, lifetime, headers, signature);
     }
 
-    void checkTime(Instant now, UrlLifetime allowed) throws RequestFailure {
-        Duration age;
+    Instant signedAt() throws RequestFailure {
         try {
-            age = Duration.between(Instant.from(TIMESTAMP.parse(timestamp)), now);
+            return Instant.from(TIMESTAMP.parse(timestamp));
         } catch (DateTimeException e) {
             throw malformed("x-amz-date must look like 20270104T143700Z");
         }
+    }
+
+    void checkTime(Instant now, UrlLifetime allowed) throws RequestFailure {
+        Duration age = Duration.between(signedAt(), now);
         if (lifetime.isPresent()) {
             allowed.require(lifetime.get(), ErrorCode.ACCESS_DENIED);
             allowed.check(now.minus(age).plus(lifetime.get()), now);

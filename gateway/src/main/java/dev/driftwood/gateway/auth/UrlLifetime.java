@@ -21,6 +21,11 @@ public record UrlLifetime(Duration longest) {
         require(Duration.between(now, expires).minus(CLOCK_TOLERANCE), ErrorCode.ACCESS_DENIED);
     }
 
+    /** For a form that says when it was signed. Its signer may have read the clock twice. */
+    void checkLife(Instant signed, Instant expires) throws RequestFailure {
+        require(Duration.between(signed, expires).minus(CLOCK_TOLERANCE), ErrorCode.ACCESS_DENIED);
+    }
+
     void require(Duration lifetime, ErrorCode refusal) throws RequestFailure {
         if (lifetime.compareTo(longest) > 0) {
             throw refusal.because("A URL may be valid for at most " + longest.toSeconds()

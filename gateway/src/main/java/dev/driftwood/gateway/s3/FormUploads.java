@@ -43,7 +43,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
         var form = new UploadForm(request);
         Caller caller = authenticator.signerOfForm(form.fields());
         FormPolicy policy = FormPolicy.parse(form.fields().getOrDefault("policy", ""));
-        authenticator.requireUnexpired(policy.expires());
+        authenticator.requireUnexpired(form.fields(), policy.expires());
         var fields = new HashMap<>(form.fields());
         if (!bucket.equals(fields.computeIfAbsent("bucket", _ -> bucket)) || !fields.containsKey(KEY)) {
             throw ErrorCode.INVALID_ARGUMENT.because(

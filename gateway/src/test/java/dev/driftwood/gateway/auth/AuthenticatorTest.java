@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.auth;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -168,6 +169,21 @@ class AuthenticatorTest {
 
         assertRefused(url, ErrorCode.ACCESS_DENIED);
         assertRefusedAt(NOW.plusSeconds(7100), url, ErrorCode.ACCESS_DENIED);
+    }
+
+    @Test
+    void soIsAFormWithSignatureVersion4() throws RequestFailure {
+        Map<String, String> fields = Map.of(
+                "x-amz-algorithm", "AWS4-HMAC-SHA256",
+                "x-amz-credential", "AKID/20270104/anywhere/s3/aws4_request",
+                "x-amz-date", "20270104T235900Z");
+        Duration longest = Duration.ofHours(2);
+        var later = new Authenticator(
+                CREDENTIALS, _ -> Optional.empty(), new UrlLifetime(longest), () -> NOW.plus(longest));
+
+        later.requireUnexpired(fields, NOW.plus(longest));
+        assertThatThrownBy(() -> later.requireUnexpired(fields, NOW.plus(Duration.ofHours(3))))
+                .hasMessageContaining("auth.max_url_life");
     }
 
     @Test
