@@ -18,7 +18,6 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,12 +42,8 @@ final class CodeStore implements CodeCollector.CodeObjects {
 
     private static final int MAX_FAILED_WRITES = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-    /** A read has the patience for each piece of this size, so that a large module can cross a slow link. */
-    private static final int PIECE_BYTES = 2 << 20;
 
-    /** For the pieces of all reads together. A read waits for its share. */
-    private final Semaphore bufferBytes = new Semaphore(8 * PIECE_BYTES, true);
-
+    private final CodeDownloads downloads = new CodeDownloads(PATIENCE);
     private final ObjectStore store;
     private final MapCache maps;
     private final Liveness liveness;
@@ -128,21 +122,8 @@ final class CodeStore implements CodeCollector.CodeObjects {
     }
 
     private MappedBytes read(StoredCode.Copy copy, int size) {
-        int pieceBytes = Math.min(PIECE_BYTES, size);
-        bufferBytes.acquireUninterruptibly(pieceBytes);
         try (var reader = store.reader(ObjectName.system(copy.getKey()), copy.getVersion())) {
-            return MappedBytes.writtenBy(out -> {
-                byte[] piece = new byte[pieceBytes];
-                for (int offset = 0; offset < size; offset += PIECE_BYTES) {
-                    int length = Math.min(PIECE_BYTES, size - offset);
-                    reader.read(offset, ByteBuffer.wrap(piece, 0, length).slice(), Deadline.after(PATIENCE));
-                    out.write(piece, 0, length);
-                }
-            });
-        } catch (IOException e) {
-            throw new StoreException.Unavailable("this node has no room for the code: " + e.getMessage(), e);
-        } finally {
-            bufferBytes.release(pieceBytes);
+            return downloads.read(reader, size);
         }
     }
 
