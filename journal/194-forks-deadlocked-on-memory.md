@@ -28,7 +28,7 @@ is the first reproduction, with five calls on one node, and fails without the fi
 ## Cost
 
 An evicted fork loses its tasks' work, and its home starts it again after 1.5 s. Results now leave 15% of the budget to small functions, as
-heaps do. A result is still in no budget between its arrival and its parent's taking it, which is at most eight for each fork.
+heaps do. A result that waits for its parent [is charged too](447-results-of-tasks-were-in-no-budget.md).
 
 ## What was tried against it
 

@@ -135,7 +135,8 @@ public final class InvocationService implements AutoCloseable {
         var homes = new Homes(
                 cluster.groups(),
                 settings.retention(),
-                key -> cluster.maps().current().shardFor(key));
+                key -> cluster.maps().current().shardFor(key),
+                memory);
         breaker = new ShardCircuitBreaker(
                 new MappedShards(cluster.maps(), cluster.liveness(), homes, cluster.groups()::isWaitingForWitnesses),
                 Thread::startVirtualThread,

@@ -148,7 +148,7 @@ final class ForkJoin {
     }
 
     private void end(Run run, TaskEnding ending) throws Superseded {
-        if (!copies.tryKeep(ending.getSerializedSize())) {
+        if (!copies.awaitRoom()) {
             throw new Superseded("this node has no memory for the results of its tasks");
         }
         int index = run.order.getIndex();

@@ -29,8 +29,8 @@ public interface TaskRunner {
 
         Optional<TaskReport> await(Duration patience);
 
-        /** Whether there is memory to keep a result of this size until the parent has taken it. */
-        boolean tryKeep(long bytes);
+        /** Whether the parent may keep the results that have come. It may wait while others make room. */
+        boolean awaitRoom();
 
         /** How long a task may be silent before it is taken to be lost. */
         Duration patience();

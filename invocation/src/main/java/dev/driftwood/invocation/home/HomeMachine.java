@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Era;
@@ -13,11 +14,21 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.shard.ObjectMachine;
 import java.util.OptionalLong;
 
-/** Runs the {@link Ledger} in each shard's log. A query is an invocation's id, or {@link #MODULES_IN_USE}. */
+/**
+ * Runs the {@link Ledger} in each shard's log. No id is like the second or the third kind of query, which are not UTF-8.
+ *
+ * <pre>
+ *   id                          its entry
+ *   0xfe | bytes:4 | id         its entry, or only its size if that is more
+ *   0xff                        the modules in use
+ * </pre>
+ */
 public final class HomeMachine implements Machine {
     static final MachineId ID = new MachineId(3);
-    /** It is not UTF-8, so it is no invocation's id. */
     static final ByteString MODULES_IN_USE = ByteString.fromHex("ff");
+
+    private static final byte LIMITED = (byte) 0xfe;
+    private static final int LIMIT_BYTES = 1 + Integer.BYTES;
 
     /** The objects of the same shard. */
     public interface LocalObjects {
@@ -58,9 +69,14 @@ public final class HomeMachine implements Machine {
         return !Entries.parse(Command.parser(), command).hasAccept();
     }
 
+    static ByteString queryFor(String id, int mostBytes) {
+        var limit = ByteBuffer.allocate(LIMIT_BYTES).put(LIMITED).putInt(mostBytes);
+        return ByteString.copyFrom(limit.flip()).concat(ByteString.copyFromUtf8(id));
+    }
+
     @Override
-    public ByteString query(ByteString id, TableView state, Context context) {
-        if (id.equals(MODULES_IN_USE)) {
+    public ByteString query(ByteString query, TableView state, Context context) {
+        if (query.equals(MODULES_IN_USE)) {
             return ModulesInUse.newBuilder()
                     .addAllHashes(new Entries(state)
                             .unfinished()
@@ -71,12 +87,15 @@ public final class HomeMachine implements Machine {
                     .build()
                     .toByteString();
         }
+        boolean isLimited = !query.isEmpty() && query.byteAt(0) == LIMITED;
+        int mostBytes = isLimited ? query.substring(1).asReadOnlyByteBuffer().getInt() : Integer.MAX_VALUE;
+        ByteString id = query.substring(isLimited ? LIMIT_BYTES : 0);
         Verdict.Builder verdict = Verdict.newBuilder();
         new Entries(state)
                 .named(id.toStringUtf8())
                 .filter(entry -> !entry.getSuspension().getPrecedesStart())
                 .ifPresent(verdict::setEntry);
-        return verdict.build().toByteString();
+        return Ledger.within(mostBytes, verdict.build()).toByteString();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.cluster.Budget;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
@@ -43,7 +45,13 @@ public final class Homes {
 
     private static final int MAX_PROPOSALS = 5;
 
+    /** An entry is on the heap as it arrives, and again as it is parsed. */
+    private static final long ENTRY_WEIGHT = 2L * Supervisor.HEAP_WEIGHT;
+
+    private static final int MEMORY_OVER_ENTRIES = 4;
+
     private final GroupCalls groups;
+    private final Budget largeEntries;
     private final Retention retention;
     private final Function<KeyHash, ShardId> shardOf;
     private final Map<ShardId, Stamp> stamps = new ConcurrentHashMap<>();
@@ -52,8 +60,17 @@ public final class Homes {
         this(groups, Retention.DEFAULT, _ -> new ShardId(1));
     }
 
-    /** @param shardOf may be out of date, which only costs a send a second command */
+    /** With no limit on memory. */
     public Homes(GroupCalls groups, Retention retention, Function<KeyHash, ShardId> shardOf) {
+        this(groups, retention, shardOf, new Budget("unlimited", Integer.MAX_VALUE));
+    }
+
+    /**
+     * @param shardOf may be out of date, which only costs a send a second command
+     * @param memory large entries that are on their way here may take a part of it
+     */
+    public Homes(GroupCalls groups, Retention retention, Function<KeyHash, ShardId> shardOf, Budget memory) {
+        largeEntries = memory.part("large entries", memory.capacityBytes() / MEMORY_OVER_ENTRIES);
         this.shardOf = shardOf;
         this.groups = groups;
         this.retention = retention;
@@ -64,13 +81,31 @@ public final class Homes {
     }
 
     public Optional<Entry> find(String id) throws HomeUnreachable {
+        Deadline deadline = Deadline.after(PATIENCE);
         try {
-            ByteString query = ByteString.copyFromUtf8(id);
-            return entryOf(
-                    verdict(groups.query(InvocationIds.homeOf(id), HomeMachine.ID, query, Deadline.after(PATIENCE))));
+            return entryWithin(id, ask(id, Ledger.SMALL_ENTRY_BYTES, deadline), deadline);
         } catch (NotApplied e) {
             throw new HomeUnreachable(false, e);
         }
+    }
+
+    /** If the entry was withheld, makes room for it and asks again. It may have grown by then. */
+    private Optional<Entry> entryWithin(String id, Verdict first, Deadline deadline) throws NotApplied {
+        Verdict verdict = first;
+        while (verdict.getWithheldBytes() > 0) {
+            int bytes = verdict.getWithheldBytes() + Ledger.SMALL_ENTRY_BYTES;
+            try (var _ = largeEntries
+                    .take(Math.min(ENTRY_WEIGHT * bytes, largeEntries.capacityBytes()), deadline)
+                    .orElseThrow(() -> new NotApplied("this node has no memory for the record"))) {
+                verdict = ask(id, bytes, deadline);
+            }
+        }
+        return entryOf(verdict);
+    }
+
+    private Verdict ask(String id, int mostBytes, Deadline deadline) throws NotApplied {
+        return verdict(
+                groups.query(InvocationIds.homeOf(id), HomeMachine.ID, HomeMachine.queryFor(id, mostBytes), deadline));
     }
 
     /** Whether the key's shard has a majority. Every shard is a home, and can say that no invocation has an empty id. */
@@ -120,7 +155,7 @@ public final class Homes {
         try {
             Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
             stamps.put(shardOf.apply(home), verdict.getStamp());
-            return verdict;
+            return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {
             if (e.mayApply() || !e.isForLackOfRoom()) {
                 throw e;
@@ -129,6 +164,17 @@ public final class Homes {
             return Verdict.newBuilder()
                     .setEntry(find(request.getId()).orElseThrow(() -> e))
                     .build();
+        }
+    }
+
+    /** The id is known to have been accepted, so a failure must not pass for a refusal. */
+    private Verdict withItsEntry(String id, Verdict joined) throws HomeUnreachable {
+        try {
+            Entry entry = entryWithin(id, joined, Deadline.after(PATIENCE))
+                    .orElseThrow(() -> new NotApplied("its record has just expired"));
+            return joined.toBuilder().clearWithheldBytes().setEntry(entry).build();
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(true, e);
         }
     }
 

@@ -73,6 +73,9 @@ final class Ledger {
     /** What the commits of a replay with several writes cost, beside the function itself, while nodes are cold. */
     private static final long REPLAY_OVERHEAD_MICROS = 80_000;
 
+    /** An entry of this size is shown unasked. */
+    static final int SMALL_ENTRY_BYTES = 8 << 10;
+
     private static final int MAX_EXPIRED_AT_ONCE = 1000;
     private static final Verdict DENIED = Verdict.getDefaultInstance();
 
@@ -141,7 +144,15 @@ final class Ledger {
                 .setAttempts(1)));
         return entry.getRequest().getSeed() == request.getSeed()
                 ? takeFirstStep(entry, accept.getFirst())
-                : verdict(false, entry);
+                : within(SMALL_ENTRY_BYTES + request.getSerializedSize(), verdict(false, entry));
+    }
+
+    /** A small request must not bring a large reply that nobody has made room for. */
+    static Verdict within(int mostBytes, Verdict verdict) {
+        int bytes = verdict.getEntry().getSerializedSize();
+        return bytes <= mostBytes
+                ? verdict
+                : verdict.toBuilder().clearEntry().setWithheldBytes(bytes).build();
     }
 
     private Stamp stamp() {

@@ -25,11 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The forks whose parents wait on this node, and the way that tasks here report to theirs. Thread-safe. */
@@ -47,14 +44,14 @@ public final class Tasks implements TaskRunner {
 
     private final Transport transport;
     private final Budget memory;
-    private final Map<Long, BlockingQueue<TaskReport>> inboxesByRun = new ConcurrentHashMap<>();
+    private final Map<Long, TaskInbox> inboxesByRun = new ConcurrentHashMap<>();
     private volatile @Nullable Host host;
 
     public Tasks(Transport transport, Budget memory) {
         this.transport = transport;
         this.memory = memory;
         transport.serve(REPORT, (report, _) -> {
-            BlockingQueue<TaskReport> inbox = inboxesByRun.get(report.getRun());
+            TaskInbox inbox = inboxesByRun.get(report.getRun());
             return TaskReceipt.newBuilder()
                     .setIsWanted(inbox != null && inbox.add(report))
                     .build();
@@ -91,7 +88,7 @@ public final class Tasks implements TaskRunner {
 
     private final class EncodedCopies implements Copies {
         private final Host node = Objects.requireNonNull(host);
-        private final BlockingQueue<TaskReport> inbox = new LinkedBlockingQueue<>();
+        private final TaskInbox inbox;
         private final List<Long> runs = new ArrayList<>();
         private final Lodger lodger;
         private final Stalls.Stall awaiting;
@@ -101,6 +98,7 @@ public final class Tasks implements TaskRunner {
 
         EncodedCopies(Continuation rest, int size, Lodger lodger) {
             this.lodger = lodger;
+            inbox = new TaskInbox(lodger);
             bytesOfACopy = Math.max(size, rest.residentBytes());
             buffer = ByteBufAllocator.DEFAULT.directBuffer(size, size);
             encoded = MemorySegment.ofBuffer(buffer.nioBuffer(0, size));
@@ -139,17 +137,12 @@ public final class Tasks implements TaskRunner {
 
         @Override
         public Optional<TaskReport> await(Duration patience) {
-            try {
-                return Optional.ofNullable(inbox.poll(patience.toNanos(), TimeUnit.NANOSECONDS));
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new IllegalStateException("a parent was interrupted", e);
-            }
+            return inbox.await(patience);
         }
 
         @Override
-        public boolean tryKeep(long bytes) {
-            return lodger.tryReserveForAnswer(bytes);
+        public boolean awaitRoom() {
+            return lodger.awaitRoom();
         }
 
         @Override
@@ -165,6 +158,7 @@ public final class Tasks implements TaskRunner {
         @Override
         public void close() {
             runs.forEach(inboxesByRun::remove);
+            inbox.close();
             awaiting.close();
             buffer.release();
             lodger.release(encoded.byteSize());

@@ -87,15 +87,20 @@ public final class Lodger implements Supervisor, AutoCloseable {
         return takeSpare(bytes) || keep(lodgings.take(this, bytes), bytes);
     }
 
-    /** Pays for a part of the next answer, which is on the heap. The run takes that over when it is resumed. */
-    public boolean tryReserveForAnswer(long bytes) {
-        if (!tryReserve(HEAP_WEIGHT * bytes)) {
-            return false;
-        }
-        synchronized (this) {
-            answerBytes += HEAP_WEIGHT * bytes;
-        }
-        return true;
+    /**
+     * Pays for a part of the next answer, which is on the heap already. So it does not wait, and may use the shares that are kept
+     * free. The run takes it over when it is resumed.
+     */
+    public synchronized boolean tryHoldForAnswer(long bytes) {
+        long weighed = HEAP_WEIGHT * bytes;
+        boolean isHeld = takeSpare(weighed) || keep(lodgings.tryTakeRemainder(weighed), weighed);
+        answerBytes += isHeld ? weighed : 0;
+        return isHeld;
+    }
+
+    /** Waits, as for more memory, until it uses none of the shares that are kept free. */
+    public boolean awaitRoom() {
+        return lodgings.take(this, 0).isPresent();
     }
 
     /** What was reserved for the answer becomes spare, so the run need not wait for it again to keep a copy. */

@@ -89,7 +89,7 @@ public final class Lodgings implements AutoCloseable {
         return isLarge ? KEPT_FROM_LARGE : 0;
     }
 
-    /** For a continuation that is about to give back more, so it may use the shares that are kept free. */
+    /** For what cannot wait, or is about to give back more, so it may use the shares that are kept free. */
     Optional<Budget.Lease> tryTakeRemainder(long bytes) {
         return budget.tryTake(bytes);
     }

@@ -105,7 +105,7 @@ class ForkJoinTest {
         }
 
         @Override
-        public boolean tryKeep(long bytes) {
+        public boolean awaitRoom() {
             return true;
         }
 

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.cluster.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -41,9 +43,11 @@ class LargeRecordsTest implements GroupCalls {
     private final HomeMachine machine = new HomeMachine();
     private final Machines machines = new Machines();
     private final StateMemory memory = new StateMemory(32 << 20);
-    private final Homes homes = new Homes(this);
+    private final Budget budget = new Budget("functions", 32 << 20);
+    private final Homes homes = new Homes(this, Retention.DEFAULT, _ -> HOME, budget);
     private final List<Command> log = new ArrayList<>();
     private final State state;
+    private long mostUnchargedBytes;
 
     LargeRecordsTest(@TempDir Path folder) {
         machines.register(machine);
@@ -57,9 +61,33 @@ class LargeRecordsTest implements GroupCalls {
     }
 
     @Test
-    void resendsOfAnInvocationWithALargeResultDoNotAllGetItFromOneEntry() throws Exception {
+    void aResendGetsALargeRecordThoughTheLeadersReplyIsSmall() throws Exception {
         homes.accept(request("id", 1, ""), LARGE_ENDING, Stamp.getDefaultInstance());
-        homes.accept(request("id", 2, ""), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+
+        Verdict joined = homes.accept(request("id", 2, ""), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
+
+        assertThat(joined.getGranted()).isFalse();
+        assertThat(joined.getEntry().getEnding().getResult()).hasSize(RESULT_BYTES);
+        assertThat(state.apply(1, log.size(), List.of(log.getLast()), machines)
+                        .getFirst()
+                        .getSerializedSize())
+                .isLessThan(Ledger.SMALL_ENTRY_BYTES);
+    }
+
+    @Test
+    void aLargeRecordIsChargedBeforeItIsAskedFor() throws Exception {
+        homes.accept(request("id", 1, ""), LARGE_ENDING, Stamp.getDefaultInstance());
+
+        assertThat(homes.find("id").orElseThrow().getEnding().getResult()).hasSize(RESULT_BYTES);
+
+        assertThat(mostUnchargedBytes).isLessThan(Ledger.SMALL_ENTRY_BYTES);
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Test
+    void repeatsOfACommandWithALargeResultDoNotAllGetItFromOneEntry() throws Exception {
+        homes.accept(request("id", 1, ""), LARGE_ENDING, Stamp.getDefaultInstance());
+        homes.accept(request("id", 1, ""), FirstStep.getDefaultInstance(), Stamp.getDefaultInstance());
 
         List<Reply> replies = state.apply(1, log.size(), Collections.nCopies(100, log.getLast()), machines);
 
@@ -113,7 +141,9 @@ class LargeRecordsTest implements GroupCalls {
 
     @Override
     public ByteString query(Recipient to, MachineId id, ByteString query, Deadline deadline) throws NotApplied {
-        return state.read(id.value(), (view, context) -> machine.query(query, view, context));
+        ByteString reply = state.read(id.value(), (view, context) -> machine.query(query, view, context));
+        mostUnchargedBytes = Math.max(mostUnchargedBytes, reply.size() - budget.usedBytes());
+        return reply;
     }
 
     private static Request request(String id, long seed, String arguments) {

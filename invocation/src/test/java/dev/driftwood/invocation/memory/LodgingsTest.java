@@ -44,7 +44,7 @@ class LodgingsTest {
             Lodger older = lodgings.newLodger(1, () -> 0);
             Lodger younger = lodgings.newLodger(2, () -> 0);
             Lodger youngersTask = younger.newTask(() -> 0);
-            assertThat(older.tryReserveForAnswer(10 * MIB) && younger.tryReserveForAnswer(10 * MIB))
+            assertThat(older.tryHoldForAnswer(10 * MIB) && younger.tryHoldForAnswer(10 * MIB))
                     .isTrue();
 
             try (var _ = older.awaitTasks();

@@ -77,7 +77,7 @@ record SimulatedTasks(Simulation world, BiConsumer<Attempt, Step> run) implement
         }
 
         @Override
-        public boolean tryKeep(long bytes) {
+        public boolean awaitRoom() {
             return true;
         }
 
