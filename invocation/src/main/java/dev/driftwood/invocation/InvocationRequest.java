@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param callersGrants the function reaches nothing outside these, so invoking it gains its caller no rights
  * @param rendition present if it computes one. That names the version of the function, which may no longer be the newest
  * @param traceparent the caller's W3C trace context, or empty. It plays no part in recognising a resend
+ * @param account the key whose share of the disks its record takes, or empty if it has no limit but the disks'
  */
 public record InvocationRequest(
         String id,
@@ -19,11 +20,12 @@ public record InvocationRequest(
         String arguments,
         Grants callersGrants,
         Optional<RenditionOrder> rendition,
-        String traceparent) {
+        String traceparent,
+        String account) {
     public static final int MAX_ID_LENGTH = 256;
     public static final int MAX_ARGUMENTS_BYTES = 64 * 1024;
 
     public InvocationRequest(String id, String function, String arguments, Grants callersGrants) {
-        this(id, function, arguments, callersGrants, Optional.empty(), "");
+        this(id, function, arguments, callersGrants, Optional.empty(), "", "");
     }
 }

@@ -321,6 +321,7 @@ public final class Invocations {
                 .setId(request.id())
                 .setCode(Grants.of(code).within(request.callersGrants()).applyTo(code))
                 .setArguments(request.arguments())
+                .setAccount(request.account())
                 .setSeed(seeds.nextLong())
                 .setTimeMillis(System.currentTimeMillis())
                 .setGateway(self.toString())

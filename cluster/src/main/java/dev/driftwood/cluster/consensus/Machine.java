@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 
 /**
@@ -25,6 +26,14 @@ public interface Machine {
      */
     default boolean mayUseDiskReserve(ByteString command) {
         return true;
+    }
+
+    /**
+     * If the command adds data for a client who must leave room for others: the key of the row that says how many bytes the table
+     * keeps for that client, in 8 big-endian bytes. The leader refuses the command once those are more than the group has left.
+     */
+    default Optional<ByteString> accountOf(ByteString command) {
+        return Optional.empty();
     }
 
     /** Answers from one consistent state. An exception fails this query alone. */

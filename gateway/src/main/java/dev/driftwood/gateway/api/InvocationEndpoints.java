@@ -96,7 +96,8 @@ public final class InvocationEndpoints {
                 arguments,
                 caller.grants(),
                 Optional.empty(),
-                call.request().traceparent());
+                call.request().traceparent(),
+ caller.account());
         return switch (tryInvoke(request, wait)) {
             case InvocationReply.Accepted(InvocationRecord record) -> record;
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->

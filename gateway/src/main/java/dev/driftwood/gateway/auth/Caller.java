@@ -24,6 +24,11 @@ public record Caller(String accessKey, boolean isOwner, Permissions permissions)
         return isOwner ? "" : accessKey + "/";
     }
 
+    /** Whose share of the disks its invocations' records take. The owner has them all. */
+    public String account() {
+        return isOwner ? "" : accessKey;
+    }
+
     public void requireOwner() throws RequestFailure {
         require(isOwner, "do what only the cluster's own credentials may");
     }

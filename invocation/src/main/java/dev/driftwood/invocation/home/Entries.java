@@ -31,6 +31,7 @@ import java.util.stream.StreamSupport;
  *   's' | sequence:8             Entry, unfinished and suspended
  *   'h' | sequence:8 | step:4    Intent, until the invocation ends
  *   'e' | sequence:8             Entry, ended
+ *   'a' | account                bytes:8, of its ended entries, while it has any
  * </pre>
  *
  * Scans start from a counter, so that they never wade through deleted keys.
@@ -105,6 +106,7 @@ class Entries {
 
     static final class Editor extends Entries {
         private static final int GETS_BEFORE_A_SCAN = 16;
+        private static final int ROW_OVERHEAD_BYTES = 64;
 
         private final Table table;
 
@@ -157,7 +159,26 @@ class Entries {
             }
             remove(unfinished);
             table.put(key(ENDED, unfinished.getSequence()), ended.toByteString());
+            count(ended, 1);
             return ended;
+        }
+
+        private void count(Entry ended, int sign) {
+            if (ended.getRequest().getAccount().isEmpty()) {
+                return;
+            }
+            ByteString key = accountKey(ended.getRequest().getAccount());
+            long before = table.get(key)
+                    .map(bytes -> bytes.asReadOnlyByteBuffer().getLong())
+                    .orElse(0L);
+            // The id is in the row of its name too.
+            long bytes = ended.getSerializedSize() + ended.getRequest().getIdBytes().size() + ROW_OVERHEAD_BYTES;
+            long after = before + sign * bytes;
+            if (after > 0) {
+                table.put(key, number(after));
+            } else {
+                table.delete(key);
+            }
         }
 
         /**
@@ -242,6 +263,7 @@ class Entries {
                     leastPeriod = Math.max(leastPeriod, owedUntil + 1);
                     table.delete(key(ENDED, entry.get().getSequence()));
                     table.delete(nameKey(entry.get().getRequest().getId()));
+                    count(entry.get(), -1);
                 } else {
                     // It was unfinished at a split, and went with the other half.
                     table.scanPrefix(key('h', sequence)).forEach(intent -> table.delete(intent.key()));
@@ -282,6 +304,10 @@ class Entries {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("an invocation's record is malformed", e);
         }
+    }
+
+    static ByteString accountKey(String account) {
+        return ByteString.copyFromUtf8("a" + account);
     }
 
     private static ByteString nameKey(String id) {

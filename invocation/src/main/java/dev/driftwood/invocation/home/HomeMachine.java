@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.util.Optional;
 import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
@@ -67,6 +68,13 @@ public final class HomeMachine implements Machine {
     @Override
     public boolean mayUseDiskReserve(ByteString command) {
         return !Entries.parse(Command.parser(), command).hasAccept();
+    }
+
+    @Override
+    public Optional<ByteString> accountOf(ByteString command) {
+        String account =
+                Entries.parse(Command.parser(), command).getAccept().getRequest().getAccount();
+        return account.isEmpty() ? Optional.empty() : Optional.of(Entries.accountKey(account));
     }
 
     static ByteString queryFor(String id, int mostBytes) {

@@ -65,7 +65,8 @@ public final class Renderer {
                 order.getArguments(),
                 Grants.of(order.getCode()),
                 Optional.of(order),
-                order.getTraceparent());
+                order.getTraceparent(),
+ order.getAccount());
         try (RenditionDrafts.Inbox inbox = drafts.expect(request.id())) {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {

@@ -158,10 +158,11 @@ public final class Renditions implements AutoCloseable {
      * Computes the rendition if no node has it.
      *
      * @param traceparent the caller's W3C trace context, or empty
+     * @param account the key that the record of a computation is counted against, or empty
      */
-    public Rendition open(Resolved resolved, String traceparent) throws RenditionException {
+    public Rendition open(Resolved resolved, String traceparent, String account) throws RenditionException {
         RenditionOrder order =
-                resolved.order().toBuilder().setTraceparent(traceparent).build();
+                resolved.order().toBuilder().setTraceparent(traceparent).setAccount(account).build();
         RenditionPiece first = piece(order, resolved.usualEtag());
         String etag = first.getHeader().getEtag();
         return new Rendition(
@@ -180,7 +181,7 @@ public final class Renditions implements AutoCloseable {
         Predicate<RenditionPiece> isAsAsked =
                 piece -> piece.getHeader().getEtag().equals(etag);
         RenditionPiece fetched =
-                fetches.run(order.toBuilder().clearTraceparent().build(), () -> fetch(order), isAsAsked);
+                fetches.run(order.toBuilder().clearTraceparent().clearAccount().build(), () -> fetch(order), isAsAsked);
         if (isAsAsked.test(fetched)) {
             copies.put(key, fetched);
         }

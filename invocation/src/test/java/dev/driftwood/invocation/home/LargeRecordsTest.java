@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.util.Optional;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.cluster.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +109,25 @@ class LargeRecordsTest implements GroupCalls {
 
         assertThat(commands).isGreaterThanOrEqualTo(records * RESULT_BYTES / MOST_HELD_BYTES);
         assertThat(homes.find("id-" + (records - 1))).isEmpty();
+    }
+
+    @Test
+    void aKeysRecordsAreCountedAgainstItUntilTheyExpire() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            Request request = request("id-" + i % 2, i, "").toBuilder().setAccount("key").build();
+            homes.accept(request, LARGE_ENDING, Stamp.getDefaultInstance());
+        }
+        ByteString account = machine.accountOf(log.getLast().getBody()).orElseThrow();
+        assertThat(row(account).orElseThrow().asReadOnlyByteBuffer().getLong())
+                .isBetween(2L * RESULT_BYTES, 2L * RESULT_BYTES + 1024);
+
+        assertThat(homes.expire(HOME, Retention.DEFAULT.periodsKept())).isFalse();
+
+        assertThat(row(account)).isEmpty();
+    }
+
+    private Optional<ByteString> row(ByteString key) throws NotApplied {
+        return state.read(machine.id().value(), (view, _) -> view.get(key));
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A key that may write nothing sends invocations until their records have filled the disks. */
+/** A key that may write nothing sends invocations until it is refused. Then the owner's records fill the disks. */
 class RecordsFillDisksTest {
     @RegisterExtension
     static final ClusterFixture LAB = new ClusterFixture();
@@ -59,26 +59,22 @@ class RecordsFillDisksTest {
         DriftwoodClient owner = cluster.client();
         cluster.deployGuest("noise", "noise");
         cluster.putSource("test/large", "to be deleted");
-        JsonNode key = owner.send(
-                        "POST",
-                        "/v1/keys",
-                        BodyPublishers.ofString("{\"name\": \"no-writes\", \"invoke\": [\"noise\"]}"))
-                .orThrow()
-                .json();
+        JsonNode key = newKey(owner, "no-writes");
         var caller = new DriftwoodClient(owner.url(), key.path("token").asText());
         InvocationReply first =
                 Retrying.untilEnded(TestCluster.PATIENCE, () -> caller.invokeAs("first", "noise", "{}"));
 
-        List<InvocationReply> round;
-        int rounds = 0;
-        do {
-            assertThat(rounds++).isLessThan(MOST_ROUNDS);
-            round = Parallel.map(
-                    IntStream.range(0, CALLS_IN_A_ROUND).boxed().toList(), 6, _ -> caller.invoke("noise", "{}"));
-            assertThat(round).extracting(InvocationReply::state).isSubsetOf("succeeded", "refused");
-        } while (!round.stream().allMatch(reply -> reply.errorMessage().contains("has no room")));
+        floodUntilRefused(caller, "has no room");
+        var other = new DriftwoodClient(owner.url(), newKey(owner, "other").path("token").asText());
+        for (int call = 0; call < CALLS_IN_A_ROUND; call++) {
+            String id = "other-" + call;
+            InvocationReply reply = await().atMost(TestCluster.PATIENCE)
+                    .until(() -> other.invokeAs(id, "noise", "{}"), each -> each.status() != 429);
+            assertThat(reply.state()).as("another key's call: %s", reply.errorMessage()).isEqualTo("succeeded");
+        }
+        owner.put("test/new", new byte[1 << 20]).orThrow();
 
-        assertThat(round).extracting(InvocationReply::status).containsOnly(503);
+        floodUntilRefused(owner, "are full");
         assertThat(caller.invokeAs("first", "noise", "{}").json()).isEqualTo(first.json());
         owner.delete("test/large").orThrow();
         owner.send("DELETE", "/v1/keys/" + key.path("access_key").asText()).orThrow();
@@ -100,5 +96,23 @@ class RecordsFillDisksTest {
                         .succeeded())
                 .isTrue();
         cluster.putSource("test/large", "there is room again");
+    }
+
+    private static JsonNode newKey(DriftwoodClient owner, String name) {
+        String key = "{\"name\": \"%s\", \"invoke\": [\"noise\"]}".formatted(name);
+        return owner.send("POST", "/v1/keys", BodyPublishers.ofString(key)).orThrow().json();
+    }
+
+    private static void floodUntilRefused(DriftwoodClient caller, String why) {
+        List<InvocationReply> round;
+        int rounds = 0;
+        do {
+            assertThat(rounds++).isLessThan(MOST_ROUNDS);
+            round = Parallel.map(
+                    IntStream.range(0, CALLS_IN_A_ROUND).boxed().toList(), 6, _ -> caller.invoke("noise", "{}"));
+            assertThat(round).extracting(InvocationReply::state).isSubsetOf("succeeded", "refused");
+        } while (!round.stream().allMatch(reply -> reply.errorMessage().contains(why)));
+
+        assertThat(round).extracting(InvocationReply::status).containsOnly(503);
     }
 }

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import java.util.Set;
+import dev.driftwood.cluster.consensus.wire.Headroom;
 import static dev.driftwood.cluster.consensus.ratis.Internals.field;
 import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.read;
@@ -33,6 +35,11 @@ final class Followers {
     private final Map<NodeId, Follower> followers = new ConcurrentHashMap<>();
     /** Only those that are short of room. */
     private final Map<NodeId, DiskLevel> disks = new ConcurrentHashMap<>();
+    private final Map<NodeId, Headroom> headrooms = new ConcurrentHashMap<>();
+
+    /** A pulse brings no news of a disk, so these get a heartbeat. */
+    private final Set<NodeId> toAskForHeadroom = ConcurrentHashMap.newKeySet();
+
 
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
@@ -47,6 +54,8 @@ final class Followers {
         forgetPreviousListeners(division.getRaftConf());
         followers.values().removeIf(follower -> !follower.isMember());
         disks.keySet().retainAll(followers.keySet());
+        headrooms.keySet().retainAll(followers.keySet());
+        toAskForHeadroom.retainAll(followers.keySet());
         spare.set(null);
         NodeId node = RatisTerms.node(info.getId());
         var follower = Follower.of(division, leader, info, new Place(node, division));
@@ -63,8 +72,10 @@ final class Followers {
         followers.values().forEach(Follower::checkProgressOfNewcomer);
     }
 
-    void noteDisk(NodeId node, DiskLevel level) {
+    void noteDisk(NodeId node, DiskLevel level, Headroom headroom) {
         var _ = level == DiskLevel.ROOMY ? disks.remove(node) : disks.put(node, level);
+        headrooms.put(node, headroom);
+        toAskForHeadroom.remove(node);
     }
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
@@ -108,6 +119,23 @@ final class Followers {
         return roomy >= roster.majority();
     }
 
+    /** Whether {@link #mayGrow} would still hold if every replica on the voters' nodes grew by so much. */
+    boolean hasHeadroomFor(long bytes) {
+        var roster = state.context().roster();
+        int roomy = 0;
+        boolean stopsOne = false;
+        for (NodeId voter : roster.voters()) {
+            Headroom left = voter.equals(host.self()) ? host.reserve().headroom() : headrooms.get(voter);
+            stopsOne |= left != null && left.getBytesUntilCritical() < bytes && !isFull(voter) && !isSilent(voter);
+            roomy += left == null || left.getBytesUntilLow() >= bytes ? 1 : 0;
+        }
+        if (stopsOne || roomy < roster.majority()) {
+            toAskForHeadroom.addAll(followers.keySet());
+            return false;
+        }
+        return true;
+    }
+
     private DiskLevel diskOf(NodeId node) {
         return node.equals(host.self()) ? host.reserve().level() : disks.getOrDefault(node, DiskLevel.ROOMY);
     }
@@ -118,7 +146,7 @@ final class Followers {
                 follower.cadence().hurry();
             } else if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
-                        .filter(_ -> !disks.containsKey(node))
+                        .filter(_ -> !disks.containsKey(node) && !toAskForHeadroom.contains(node))
                         .ifPresentOrElse(
                                 rest -> pulses.add(node, rest, follower, isQuiet),
                                 follower.appender()::triggerHeartbeat);

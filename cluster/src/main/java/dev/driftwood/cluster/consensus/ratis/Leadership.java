@@ -115,6 +115,11 @@ public final class Leadership {
         return followers.mayGrow();
     }
 
+    /** Whether they would still have room if each replica on them grew by so much. */
+    public boolean hasHeadroomFor(long bytes) {
+        return followers.hasHeadroomFor(bytes);
+    }
+
     /** How many committed entries the slowest peer lacks. Only a leader knows, and any other replica says 0. */
     public long lag() {
         long committed = division.getRaftLog().getLastCommittedIndex();

@@ -173,7 +173,7 @@ final class Outbound implements RaftServerRpc, ServerFactory {
             Envelope request = own.enclose(kind, message);
             Envelope reply = host.transport().call(peer, Raft.MESSAGE, request, Deadline.after(CALL_TIMEOUT));
             own.receivedFrom(peer, reply);
-            followers.noteDisk(peer, reply.getDisk());
+            followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;
         } catch (CallFailed e) {
             throw undelivered(e);

@@ -154,6 +154,7 @@ final class Standing {
                 .setCounter(host.witnesses().counter())
                 .setGeneration(host.witnesses().generation())
                 .setDisk(host.reserve().level())
+                .setHeadroom(host.reserve().headroom())
                 .setLacksState(lacksState())
                 .setApplied(applied.getIndex())
                 .setHistory(applied.getHistory())

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MachineId;
@@ -142,6 +143,22 @@ public final class LocalReplica implements Replica {
                 && (leadership.mayGrow()
                         || (command.getMachine() != Lineage.SPLIT_STEP
                                 && host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody())));
+    }
+
+    /**
+     * Whether the command's sender has less in this group than is left for it. So a client stops at half of the room that it
+     * found, the next at half of the rest, and there is always some for a newcomer.
+     */
+    public boolean isWithinItsShare(Command command) throws NotApplied {
+        if (command.getMachine() == Lineage.SPLIT_STEP) {
+            return true;
+        }
+        Optional<ByteString> account = host.machines().get(command.getMachine()).accountOf(command.getBody());
+        return account.isEmpty()
+                || state.read(command.getMachine(), (view, _) -> view.get(account.get()))
+                        .map(bytes -> raft.leadership()
+                                .hasHeadroomFor(bytes.asReadOnlyByteBuffer().getLong()))
+                        .orElse(true);
     }
 
     /** Commits a command, if this replica leads. */

@@ -175,6 +175,7 @@ public final class Upkeep implements AutoCloseable {
 
     private void turn() throws IOException, NotApplied {
         boolean full = host.reserve().isFull();
+        host.reserve().divideAmong(replicas.all().size());
         calledFor.values().removeIf(Deadline::hasPassed);
         ClusterMap map = host.maps().current();
         var expected = new HashSet<>(calledFor.keySet());

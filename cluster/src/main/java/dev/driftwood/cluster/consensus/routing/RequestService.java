@@ -84,6 +84,11 @@ public record RequestService(ReplicaHost host, Replicas replicas) {
                     .build();
         }
         try {
+            if (!replica.isWithinItsShare(request.getCommand())) {
+                return Reply.newBuilder()
+                        .setNoRoom("this key has used its share of the disks of " + replica.group())
+                        .build();
+            }
             return replica.propose(request.getCommand(), deadline);
         } catch (NotApplied e) {
             String why = String.valueOf(e.getMessage());

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.state;
 
+import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.io.FileOutputStream;
@@ -53,6 +54,7 @@ public final class DiskReserve {
     private final long reserveBytes;
     private final long criticalBytes;
     private volatile long lastUsableBytes;
+    private volatile int replicas = 1;
     private final Path ballast;
     private final Path folder;
     private volatile boolean full;
@@ -83,6 +85,18 @@ public final class DiskReserve {
         }
         long usable = lastUsableBytes;
         return usable < criticalBytes ? DiskLevel.CRITICAL : usable < reserveBytes ? DiskLevel.LOW : DiskLevel.ROOMY;
+    }
+
+    /** As of the last call of {@link #isFull}. */
+    public Headroom headroom() {
+        return Headroom.newBuilder()
+                .setBytesUntilLow(Math.max(0, lastUsableBytes - reserveBytes) / replicas)
+                .setBytesUntilCritical(Math.max(0, lastUsableBytes - criticalBytes) / replicas)
+                .build();
+    }
+
+    public void divideAmong(int replicasHere) {
+        replicas = Math.max(1, replicasHere);
     }
 
     /** Whether less than twice the reserve is free. Space is given back from here on, so that work may never be refused. */
