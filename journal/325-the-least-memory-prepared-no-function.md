@@ -13,6 +13,9 @@ passed only if another had left the module in the cache.
 
 With less than 64 MiB, that JVM runs without its JIT and starts with a smaller heap. It then took 37 MiB. The smaller heap alone gave 47.
 
+That left little margin, so it also maps the JDK's archive of classes where it needs no copy. For `sample`, of 58 KiB, that took the peak from 42 MiB to 35, and huge pages added 1 to 3.
+The rest is the JVM itself and the module's parts, so a module of megabytes cannot be prepared in what such a node has.
+
 ## Test
 
 `LeastMemoryTest`, which now has an empty cache of its own, and no longer deploys two shipped functions that it never called. It failed in that way without the fix.

@@ -25,7 +25,13 @@ public final class ChildJvm {
     private static final long JVM_BYTES = 64L << 20;
 
     /** Slow, but it prepares a small module in the 44 MiB that a node with the least memory has for that. */
-    private static final List<String> SMALLEST_JVM = List.of("-Xint", "-Xms4m", "-Xmn2m");
+    private static final List<String> SMALLEST_JVM = List.of(
+            "-Xint",
+            "-Xms4m",
+            "-Xmn2m",
+            // At a random address, the JDK's archive of classes would have to be copied.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0");
 
     /** For less, the optimising JIT takes more time than it saves. */
     private static final long LONG_RUNNING_INPUT_BYTES = 12L << 20;
