@@ -12,7 +12,7 @@ Records were not counted by who had made them, so the only limit was the one for
 
 Each home counts the bytes of each key's ended records, in the same entries that make and drop them. Each follower tells its leader how much room its node has left for each replica. The leader refuses a key's
 new invocation once that key has more in the shard than the shard has left. So one key stops at half of the room, the next at half of the rest, and a newcomer is served for as long as anybody could be.
-It needs no setting, and on large disks no ordinary key meets it. Renditions count against the key that signed their URL.
+It needs no setting, and on large disks no ordinary key meets it. Renditions count against the key that signed their URL, and triggered invocations against the key that made the trigger. No test has those two.
 
 Two other rules were rejected on paper. A fixed quota would need a setting. Refusing large keys only near the reserve would let one flood shut out every other busy key.
 
