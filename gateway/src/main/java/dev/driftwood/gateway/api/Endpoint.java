@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.api;
 
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -61,6 +62,17 @@ public record Endpoint(
 
     public Endpoint withErrors(Function<RequestFailure, Response> wording) {
         return new Endpoint(operation, method, path, audience, inputs, action, wording);
+    }
+
+    /** For a reply that can take megabytes to build, which it does before it can be charged to its connection. */
+    public Endpoint oneAtATime() {
+        var turn = new Budget(operation, 1);
+        Action inTurn = call -> {
+            try (var _ = new RequestAdmission(turn, call.admission().controller()).admit(1)) {
+                return action.run(call);
+            }
+        };
+        return new Endpoint(operation, method, path, audience, inputs, inTurn, errors);
     }
 
     void authorize(Caller caller, String variable) throws RequestFailure {
