@@ -1,5 +1,7 @@
 package dev.driftwood.lab.bench.soak;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.driftwood.lab.Json;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.Parallel;
@@ -100,9 +102,8 @@ final class Clients {
         try (var _ = tenant.http()) {
             call(tenant, 0, bucket);
         }
-        patiently(
-                () -> owner.send("DELETE", "/v1/keys/" + key.path("access_key").asText()));
-        patiently(() -> owner.delete(bucket));
+        remove(() -> owner.send("DELETE", "/v1/keys/" + key.path("access_key").asText()));
+        remove(() -> owner.delete(bucket));
     }
 
     /** Returns the invocation's id. Its output, if it has one, is read back and deleted. */
@@ -160,6 +161,24 @@ final class Clients {
 
     private static String nameOfSource(int source) {
         return BUCKET + "/source-" + source;
+    }
+
+    /** A deletion whose outcome was not told may have happened, and its repeat then finds nothing. */
+    private static void remove(Supplier<Response> deletion) {
+        var tries = new AtomicInteger();
+        var isGone = new AtomicBoolean();
+        try {
+            patiently(() -> {
+                boolean isRepeat = tries.getAndIncrement() > 0;
+                Response response = deletion.get();
+                isGone.set(isRepeat && response.status() == 404);
+                return response;
+            });
+        } catch (LabException e) {
+            if (!isGone.get()) {
+                throw e;
+            }
+        }
     }
 
     private static Response patiently(Supplier<Response> request) {
