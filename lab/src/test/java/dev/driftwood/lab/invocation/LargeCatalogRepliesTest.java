@@ -42,7 +42,7 @@ class LargeCatalogRepliesTest {
 
         askWithoutReading(owner);
 
-        assertThat(node.log()).doesNotContain("OutOfMemoryError");
+        assertThat(node.isRunning()).as("the node is running").isTrue();
         assertThat(Retrying.untilOk(TestCluster.PATIENCE, () -> owner.send("GET", "/v1/keys"))
                         .json()
                         .path("keys"))

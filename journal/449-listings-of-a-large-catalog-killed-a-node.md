@@ -1,0 +1,21 @@
+# Listings of a large catalog killed a node
+
+## How it showed
+
+It was found by reading the routes whose largest replies had not been tried. With 1,000 keys of 4 KB, 500 requests for `/v1/keys` at once ended a node of 512 MiB that had 128 carrier threads.
+
+## Cause
+
+A reply is charged once it has been built, so each carrier can hold one that is not. That is harmless for a page, but `/v1/keys` and `/v1/functions` show a whole section of the catalog, of up to 8 MiB.
+
+## Fix
+
+Each of the two is built for one request at a time. Another waits 1.5 s for its turn, and then gets 503.
+
+## Test
+
+`LargeCatalogRepliesTest`, whose node died without the fix. It asks only for the keys.
+
+## Cost
+
+Many such listings at once can get 503.
