@@ -1,7 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 
 /**
  * A deterministic state machine. One instance serves every group on the node, from many threads, so all its state is in

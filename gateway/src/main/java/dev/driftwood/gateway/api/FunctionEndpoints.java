@@ -82,7 +82,8 @@ public record FunctionEndpoints(Functions functions) {
                 Endpoint.of("find_function", "GET", "/v1/functions/{name}", call -> find(call.variable()))
                         .openTo(Audience.INVOKERS),
                 Endpoint.of("engines", "GET", "/v1/engines", _ -> engines()).openTo(Audience.MONITORS),
-                Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list()).oneAtATime()
+                Endpoint.of("list_functions", "GET", "/v1/functions", _ -> list())
+                        .oneAtATime()
                         .openTo(Audience.MONITORS));
     }
 

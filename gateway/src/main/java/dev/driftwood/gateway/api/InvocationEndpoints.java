@@ -97,7 +97,7 @@ public final class InvocationEndpoints {
                 caller.grants(),
                 Optional.empty(),
                 call.request().traceparent(),
- caller.account());
+                caller.account());
         return switch (tryInvoke(request, wait)) {
             case InvocationReply.Accepted(InvocationRecord record) -> record;
             case InvocationReply.Refused(InvocationReply.Reason reason, String message) ->

@@ -1,13 +1,13 @@
 package dev.driftwood.gateway.auth;
 
-import java.util.Optional;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Optional;
 
 /** The signature of an upload form, in Version 4 or in Version 2, which boto3 makes by default. It covers only the policy. */
 final class FormSignature {

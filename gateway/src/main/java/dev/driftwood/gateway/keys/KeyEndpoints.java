@@ -37,7 +37,8 @@ public record KeyEndpoints(Keys keys, Credentials owner) {
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("create_key", "POST", "/v1/keys", this::create).accepting(AcceptedInputs.NONE.withBody()),
-                Endpoint.of("list_keys", "GET", "/v1/keys", _ -> Json.response(200, Map.of("keys", keys.list()))).oneAtATime(),
+                Endpoint.of("list_keys", "GET", "/v1/keys", _ -> Json.response(200, Map.of("keys", keys.list())))
+                        .oneAtATime(),
                 Endpoint.of("revoke_key", "DELETE", "/v1/keys/{access_key}", call -> revoke(call.variable())));
     }
 

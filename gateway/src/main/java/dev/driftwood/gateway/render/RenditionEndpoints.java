@@ -147,7 +147,8 @@ public record RenditionEndpoints(
                         .isPresent()) {
             return notModified(usualEtag);
         }
-        Rendition rendition = renditions.open(resolved, request.traceparent(), call.caller().account());
+        Rendition rendition =
+                renditions.open(resolved, request.traceparent(), call.caller().account());
         if (required.filter(etags -> !EntityTags.matchStrongly(etags, rendition.etag()))
                 .isPresent()) {
             throw ErrorCode.PRECONDITION_FAILED.because("The rendition does not meet the request's condition.");

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import java.util.Optional;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Era;
@@ -13,6 +11,8 @@ import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.ModulesInUse;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.shard.ObjectMachine;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -72,8 +72,10 @@ public final class HomeMachine implements Machine {
 
     @Override
     public Optional<ByteString> accountOf(ByteString command) {
-        String account =
-                Entries.parse(Command.parser(), command).getAccept().getRequest().getAccount();
+        String account = Entries.parse(Command.parser(), command)
+                .getAccept()
+                .getRequest()
+                .getAccount();
         return account.isEmpty() ? Optional.empty() : Optional.of(Entries.accountKey(account));
     }
 

@@ -1,8 +1,7 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.continuation.Supervisor;
-import dev.driftwood.cluster.Budget;
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -11,6 +10,7 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Ending;

@@ -24,7 +24,8 @@ final class TaskInbox implements AutoCloseable {
             return false;
         }
         return reports.add(
-                !report.hasEnding() || parent.tryHoldForAnswer(report.getEnding().getSerializedSize())
+                !report.hasEnding()
+                                || parent.tryHoldForAnswer(report.getEnding().getSerializedSize())
                         ? report
                         : TaskReport.newBuilder()
                                 .setRun(report.getRun())

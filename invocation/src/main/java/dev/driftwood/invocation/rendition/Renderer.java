@@ -66,7 +66,7 @@ public final class Renderer {
                 Grants.of(order.getCode()),
                 Optional.of(order),
                 order.getTraceparent(),
- order.getAccount());
+                order.getAccount());
         try (RenditionDrafts.Inbox inbox = drafts.expect(request.id())) {
             // The output arrives before the invocation ends, so its end matters only if there was no output.
             Thread.startVirtualThread(() -> {

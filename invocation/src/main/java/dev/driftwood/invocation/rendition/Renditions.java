@@ -161,8 +161,10 @@ public final class Renditions implements AutoCloseable {
      * @param account the key that the record of a computation is counted against, or empty
      */
     public Rendition open(Resolved resolved, String traceparent, String account) throws RenditionException {
-        RenditionOrder order =
-                resolved.order().toBuilder().setTraceparent(traceparent).setAccount(account).build();
+        RenditionOrder order = resolved.order().toBuilder()
+                .setTraceparent(traceparent)
+                .setAccount(account)
+                .build();
         RenditionPiece first = piece(order, resolved.usualEtag());
         String etag = first.getHeader().getEtag();
         return new Rendition(

@@ -61,7 +61,14 @@ record TriggerInvoker(
             reject(trigger, event);
             return Result.TAKEN;
         }
-        var request = new InvocationRequest(trigger.invocationIdFor(event), trigger.function(), arguments, grants, Optional.empty(), "", trigger.accessKey().orElse(""));
+        var request = new InvocationRequest(
+                trigger.invocationIdFor(event),
+                trigger.function(),
+                arguments,
+                grants,
+                Optional.empty(),
+                "",
+                trigger.accessKey().orElse(""));
         return switch (invocations.invoke(request, Optional.of(trigger.originOf(event)), WAIT)) {
             case InvocationReply.Accepted _ -> Result.TAKEN;
             case InvocationReply.Unknown _ -> Result.DEFERRED;

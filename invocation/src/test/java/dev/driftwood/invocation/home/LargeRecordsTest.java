@@ -1,11 +1,9 @@
 package dev.driftwood.invocation.home;
 
-import java.util.Optional;
-import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.cluster.Budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
@@ -21,11 +19,13 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,7 +114,8 @@ class LargeRecordsTest implements GroupCalls {
     @Test
     void aKeysRecordsAreCountedAgainstItUntilTheyExpire() throws Exception {
         for (int i = 0; i < 3; i++) {
-            Request request = request("id-" + i % 2, i, "").toBuilder().setAccount("key").build();
+            Request request =
+                    request("id-" + i % 2, i, "").toBuilder().setAccount("key").build();
             homes.accept(request, LARGE_ENDING, Stamp.getDefaultInstance());
         }
         ByteString account = machine.accountOf(log.getLast().getBody()).orElseThrow();

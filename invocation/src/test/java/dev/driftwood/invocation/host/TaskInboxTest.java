@@ -47,7 +47,9 @@ class TaskInboxTest {
         }
 
         assertThat(budget.usedBytes()).isGreaterThan(32 * MIB);
-        assertThat(Stream.generate(() -> inbox.await(Duration.ZERO).orElseThrow()).limit(8).toList())
+        assertThat(Stream.generate(() -> inbox.await(Duration.ZERO).orElseThrow())
+                        .limit(8)
+                        .toList())
                 .allMatch(report -> report.getRun() == LARGE_RESULT.getRun())
                 .filteredOn(TaskReport::hasStopped)
                 .hasSize(6);

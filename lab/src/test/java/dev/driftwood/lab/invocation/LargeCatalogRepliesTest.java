@@ -50,8 +50,8 @@ class LargeCatalogRepliesTest {
     }
 
     private static void askWithoutReading(DriftwoodClient owner) throws IOException {
-        String request = "GET /v1/keys HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n"
-                .formatted(owner.token());
+        String request =
+                "GET /v1/keys HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n".formatted(owner.token());
         var readers = new ArrayList<Socket>();
         try {
             while (readers.size() < CONNECTIONS) {

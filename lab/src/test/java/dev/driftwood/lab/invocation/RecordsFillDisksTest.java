@@ -65,12 +65,15 @@ class RecordsFillDisksTest {
                 Retrying.untilEnded(TestCluster.PATIENCE, () -> caller.invokeAs("first", "noise", "{}"));
 
         floodUntilRefused(caller, "has no room");
-        var other = new DriftwoodClient(owner.url(), newKey(owner, "other").path("token").asText());
+        var other = new DriftwoodClient(
+                owner.url(), newKey(owner, "other").path("token").asText());
         for (int call = 0; call < CALLS_IN_A_ROUND; call++) {
             String id = "other-" + call;
             InvocationReply reply = await().atMost(TestCluster.PATIENCE)
                     .until(() -> other.invokeAs(id, "noise", "{}"), each -> each.status() != 429);
-            assertThat(reply.state()).as("another key's call: %s", reply.errorMessage()).isEqualTo("succeeded");
+            assertThat(reply.state())
+                    .as("another key's call: %s", reply.errorMessage())
+                    .isEqualTo("succeeded");
         }
         owner.put("test/new", new byte[1 << 20]).orThrow();
 
@@ -100,7 +103,9 @@ class RecordsFillDisksTest {
 
     private static JsonNode newKey(DriftwoodClient owner, String name) {
         String key = "{\"name\": \"%s\", \"invoke\": [\"noise\"]}".formatted(name);
-        return owner.send("POST", "/v1/keys", BodyPublishers.ofString(key)).orThrow().json();
+        return owner.send("POST", "/v1/keys", BodyPublishers.ofString(key))
+                .orThrow()
+                .json();
     }
 
     private static void floodUntilRefused(DriftwoodClient caller, String why) {

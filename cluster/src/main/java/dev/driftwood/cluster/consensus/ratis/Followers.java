@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.consensus.ratis;
 
-import java.util.Set;
-import dev.driftwood.cluster.consensus.wire.Headroom;
 import static dev.driftwood.cluster.consensus.ratis.Internals.field;
 import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.read;
@@ -10,12 +8,14 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.write;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.identity.NodeId;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -35,11 +35,11 @@ final class Followers {
     private final Map<NodeId, Follower> followers = new ConcurrentHashMap<>();
     /** Only those that are short of room. */
     private final Map<NodeId, DiskLevel> disks = new ConcurrentHashMap<>();
+
     private final Map<NodeId, Headroom> headrooms = new ConcurrentHashMap<>();
 
     /** A pulse brings no news of a disk, so these get a heartbeat. */
     private final Set<NodeId> toAskForHeadroom = ConcurrentHashMap.newKeySet();
-
 
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();

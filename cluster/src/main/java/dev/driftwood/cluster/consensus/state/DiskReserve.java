@@ -1,8 +1,8 @@
 package dev.driftwood.cluster.consensus.state;
 
-import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import dev.driftwood.cluster.consensus.wire.Headroom;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
