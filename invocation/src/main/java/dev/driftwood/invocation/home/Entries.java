@@ -173,7 +173,7 @@ class Entries {
                     .orElse(0L);
             // The id is in the row of its name too.
             long bytes =
-                    ended.getSerializedSize() + ended.getRequest().getIdBytes().size() + ROW_OVERHEAD_BYTES;
+                    (long) ended.getSerializedSize() + ended.getRequest().getIdBytes().size() + ROW_OVERHEAD_BYTES;
             long after = before + sign * bytes;
             if (after > 0) {
                 table.put(key, number(after));
