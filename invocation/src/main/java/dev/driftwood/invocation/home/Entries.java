@@ -172,8 +172,9 @@ class Entries {
                     .map(bytes -> bytes.asReadOnlyByteBuffer().getLong())
                     .orElse(0L);
             // The id is in the row of its name too.
-            long bytes =
-                    (long) ended.getSerializedSize() + ended.getRequest().getIdBytes().size() + ROW_OVERHEAD_BYTES;
+            long bytes = (long) ended.getSerializedSize()
+                    + ended.getRequest().getIdBytes().size()
+                    + ROW_OVERHEAD_BYTES;
             long after = before + sign * bytes;
             if (after > 0) {
                 table.put(key, number(after));
