@@ -43,6 +43,20 @@ public final class Liveness {
         return transport.isStarved(node);
     }
 
+    /** Whether the node is alive, but slow to sync, so that its replicas are behind and what waits for them is late. */
+    public boolean hasSlowDisk(NodeId node) {
+        return transport.hasSlowDisk(node);
+    }
+
+    /** Whether a majority of these voters can be had only with the help of a slow disk. */
+    public boolean needsSlowDisk(Collection<NodeId> voters) {
+        return voters.stream().anyMatch(voter -> hasSlowDisk(voter) && !isSuspect(voter))
+                && voters.stream()
+                                .filter(voter -> !hasSlowDisk(voter) && !isSuspect(voter))
+                                .count()
+                        <= voters.size() / 2;
+    }
+
     /** Whether a majority of these voters can be had only with the help of a starved one. */
     public boolean needsStarvedVoter(Collection<NodeId> voters) {
         return voters.stream().anyMatch(this::isStarved)

@@ -128,6 +128,7 @@ final class AnsweringConnection extends Connection {
                 .setSwamped(services.lag().isSwamped())
                 .setStarved(services.lag().isStarved())
                 .setFlapping(services.flaps().isHeldDown())
+                .setSlowDisk(services.ownDisk().isSlow())
                 .setLagNanos(services.lag().ownNanos());
     }
 

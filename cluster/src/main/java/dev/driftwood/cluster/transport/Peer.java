@@ -28,7 +28,7 @@ final class Peer {
     /** A swamped peer is avoided, so it may have no chance to say that it is well again. */
     private static final Duration SWAMPED_MEMORY = Duration.ofSeconds(2);
 
-    /** A starved peer is called still less, and is slow to answer. */
+    /** A starved peer is called still less, and is slow to answer. So is one with a slow disk. */
     private static final Duration STARVED_MEMORY = Duration.ofSeconds(8);
 
     static final int IDLE_SWEEPS = 3;
@@ -63,6 +63,7 @@ final class Peer {
     private volatile boolean suspect;
     private volatile @Nullable Deadline swampedUntil;
     private volatile @Nullable Deadline starvedUntil;
+    private volatile @Nullable Deadline slowDiskUntil;
     private volatile @Nullable Backlog backlog;
     private volatile HeardDisk disk = new HeardDisk(DiskLoad.IDLE, System.nanoTime());
 
@@ -119,6 +120,7 @@ final class Peer {
                 ? Deadline.after(FlapDetector.HOLD_DOWN)
                 : reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
         starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
+        slowDiskUntil = reply.getSlowDisk() ? Deadline.after(STARVED_MEMORY) : null;
         backlog = reply.hasBacklogMicros()
                 ? new Backlog(Duration.of(reply.getBacklogMicros(), ChronoUnit.MICROS), atNanos)
                 : null;
@@ -137,6 +139,10 @@ final class Peer {
 
     boolean isSwamped() {
         return isInFuture(swampedUntil) || isStarved();
+    }
+
+    boolean hasSlowDisk() {
+        return isInFuture(slowDiskUntil);
     }
 
     boolean isStarved() {

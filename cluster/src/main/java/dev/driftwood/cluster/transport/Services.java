@@ -46,6 +46,7 @@ final class Services implements AutoCloseable {
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
             StarvationDetector::spinInBackground);
     private final FlapDetector flaps = new FlapDetector(System::nanoTime);
+    private final SlowDiskDetector ownDisk = new SlowDiskDetector(System::nanoTime);
     private final ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("call").factory());
     private final Door door = new Door(threads, System::nanoTime);
@@ -155,6 +156,10 @@ final class Services implements AutoCloseable {
 
     Optional<Duration> backlog() {
         return backlog.get();
+    }
+
+    SlowDiskDetector ownDisk() {
+        return ownDisk;
     }
 
     FlapDetector flaps() {

@@ -161,6 +161,17 @@ public final class Transport implements AutoCloseable {
                 : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
     }
 
+    public SlowDiskDetector ownDisk() {
+        return services.ownDisk();
+    }
+
+    /** Whether the node's disk is {@linkplain SlowDiskDetector slow to sync}, by its own last word. */
+    public boolean hasSlowDisk(NodeId node) {
+        return node.equals(self())
+                ? ownDisk().isSlow()
+                : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false);
+    }
+
     /** Has every reply carry this node's {@link Backlog}, whenever {@code source} gives one. It must not block. */
     public void mentionBacklog(Supplier<Optional<Duration>> source) {
         services.mention(source);

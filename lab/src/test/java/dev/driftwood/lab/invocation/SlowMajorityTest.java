@@ -12,7 +12,6 @@ import dev.driftwood.lab.cluster.ClusterSpec;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.host.ByteSize;
 import dev.driftwood.lab.host.Folders;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,9 +36,6 @@ class SlowMajorityTest {
     private static final Duration ANSWER_TIME = Duration.ofSeconds(30);
 
     @Test
-    @ExpectedToFail(
-            issue = "Two slow disks can keep invocations pending for over 30 s",
-            with = "have no outcome after 30 s")
     void invocationsThatWriteToAShardWithTwoSlowDisksEndInTime() throws InterruptedException {
         ClusterFixture.assumeNetworkRights();
         LocalCluster cluster = LAB.start(ClusterSpec.of(6, 1).withRacks(3));

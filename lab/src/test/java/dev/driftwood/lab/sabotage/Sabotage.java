@@ -76,7 +76,7 @@ public final class Sabotage {
                                 .isub()
                                 .laload()
                                 .lreturn()));
-            case "skip-the-sync" -> List.of(dropSyncs("dev/driftwood/store/file/Shelf"));
+            case "skip-the-sync" -> List.of(dropSyncs("dev/driftwood/store/file/FileSyncs"));
             case "forget-applied-writes" ->
                 List.of(replace("dev/driftwood/store/shard/WriteOnce", "recall", Sabotage::returnEmpty));
             // Writes are still numbered, but a retry is not held to what the first attempt had read.
@@ -154,7 +154,7 @@ public final class Sabotage {
     }
 
     private static boolean isSync(Object instruction) {
-        return instruction instanceof InvokeInstruction call && call.name().equalsString("force");
+        return instruction instanceof InvokeInstruction call && call.name().equalsString("force") && call.type().equalsString("(Z)V");
     }
 
     private static void returnTrue(CodeBuilder code) {

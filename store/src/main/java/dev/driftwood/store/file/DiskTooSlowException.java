@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /** A reader or a writer has stopped waiting for the disk. That says nothing against the file. */
 public final class DiskTooSlowException extends IOException {
 
-    private DiskTooSlowException() {
+    DiskTooSlowException() {
         super("the disk did not answer in time");
     }
 

@@ -19,12 +19,14 @@ import java.util.function.Supplier;
 public final class Draft implements AutoCloseable {
     private final Path path;
     private final DiskSpace space;
+    private final FileSyncs syncs;
     private final FileChannel channel;
     private long length;
 
-    Draft(Path path, DiskSpace space) throws IOException {
+    Draft(Path path, DiskSpace space, FileSyncs syncs) throws IOException {
         this.path = path;
         this.space = space;
+        this.syncs = syncs;
         this.channel = FileChannel.open(path, CREATE_NEW, WRITE);
     }
 
@@ -63,7 +65,7 @@ public final class Draft implements AutoCloseable {
 
     /** Call with each range that was appended, if the draft will be sealed here. */
     public void syncIfDue(long position, int length) throws IOException {
-        Shelf.syncIfDue(path, position, length);
+        syncs.syncIfDue(path, position, length);
     }
 
     Path path() {

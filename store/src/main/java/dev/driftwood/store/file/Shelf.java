@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.load.DiskLoad;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.wire.StoredFile;
@@ -47,9 +46,6 @@ import java.util.stream.Stream;
  * The folder outlives the node's identity, so a node that rejoins as a new member need not fetch what it still has.
  */
 public final class Shelf {
-    /** A growing file is synced this often, so that dirty pages stay few and the last sync is short. */
-    private static final long SYNC_EVERY_BYTES = 8 << 20;
-
     private static final int SEAL_LOCKS = 1024;
     private static final int BATCH = 256;
     static final String FOLDER_PREFIX = "hash-";
@@ -60,6 +56,7 @@ public final class Shelf {
     private final Path drafts;
     private final Path copies;
     private final DiskSpace space;
+    private final FileSyncs syncs = new FileSyncs();
     private final Prefetcher prefetcher = new Prefetcher(new DiskScheduler(
             Executors.newCachedThreadPool(
                     Thread.ofPlatform().name("disk-", 0).daemon().factory()),
@@ -78,7 +75,7 @@ public final class Shelf {
         this.incoming = Files.createDirectories(root.resolve("incoming"));
         this.drafts = emptied(root.resolve("drafts"));
         this.copies = emptied(root.resolve("copies"));
-        sync(this.root.resolve(".."));
+        FileSyncs.sync(this.root.resolve(".."));
         this.space = new DiskSpace(root, reserveBytes);
     }
 
@@ -131,7 +128,7 @@ public final class Shelf {
     }
 
     public Draft draft() throws IOException {
-        return new Draft(unusedPath(), space);
+        return new Draft(unusedPath(), space, syncs);
     }
 
     /** For a request. See {@link Draft#append(ByteBuffer, Supplier)}. */
@@ -151,7 +148,7 @@ public final class Shelf {
         try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
             space.write(channel, chunk, position);
         }
-        syncIfDue(path, position, length);
+        syncs.syncIfDue(path, position, length);
     }
 
     /** Whether chunks of the file were received in the last {@code span}. */
@@ -179,7 +176,7 @@ public final class Shelf {
         try {
             verify(path, file, since);
             // It may have been put here by a copy of the disk, or by a process that died before its last sync.
-            sync(path);
+            FileSyncs.sync(path);
             syncFolders(file.getTicket());
             return true;
         } catch (IOException _) {
@@ -244,7 +241,7 @@ public final class Shelf {
     }
 
     private void place(StoredFile file, Path source) throws IOException {
-        sync(source);
+        syncs.syncFinished(source);
         Files.createDirectories(folderOf(file.getTicket()));
         Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
         syncFolders(file.getTicket());
@@ -333,8 +330,8 @@ public final class Shelf {
     }
 
     private void syncFolders(Ticket file) throws IOException {
-        sync(folderOf(file));
-        sync(root);
+        FileSyncs.sync(folderOf(file));
+        FileSyncs.sync(root);
     }
 
     private static String nameOf(Ticket ticket) {
@@ -363,25 +360,6 @@ public final class Shelf {
         try (CheckedFile checked = new CheckedFile(path, file, prefetcher, since)) {
             checked.verifyFooter();
             checked.verify(0, file.getSize());
-        }
-    }
-
-    static void syncIfDue(Path path, long position, int length) throws IOException {
-        if ((position + length) / SYNC_EVERY_BYTES > position / SYNC_EVERY_BYTES) {
-            sync(path);
-        }
-    }
-
-    /** After a failed sync the kernel may have dropped the dirty pages and would report success the next time. */
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            try {
-                channel.force(true);
-            } catch (ClosedChannelException interrupted) {
-                throw interrupted;
-            } catch (IOException failure) {
-                throw Fatal.stop("could not sync " + path, failure);
-            }
         }
     }
 }

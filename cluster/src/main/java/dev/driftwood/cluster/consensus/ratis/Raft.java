@@ -255,7 +255,7 @@ public final class Raft implements AutoCloseable {
         return inbound.confirm(leader, rest);
     }
 
-    /** Call it a few times a second, with whether this replica is swamped or needs one that is for a majority. */
+    /** Call it a few times a second, with whether this replica is swamped, or needs a swamped node or a slow disk for a majority. */
     public void allowForSlowness(boolean isSwamped) {
         ElectionTimeout.set(division, isSwamped);
     }

@@ -33,7 +33,10 @@ final class RatisSettings {
 
     private static final int LARGEST_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES + (32 << 10);
     private static final int SEGMENT_BYTES = 1 << 20;
-    private static final int PREALLOCATED_BYTES = 256 << 10;
+
+    /** Each group writes this many zeros for every new term, and a slow disk must still get through its elections. */
+    private static final int PREALLOCATED_BYTES = 16 << 10;
+
     private static final int CACHED_SEGMENTS = 1;
 
     private RatisSettings() {}

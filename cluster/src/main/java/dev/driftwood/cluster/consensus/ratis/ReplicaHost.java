@@ -29,8 +29,13 @@ public record ReplicaHost(
         return identity.id();
     }
 
-    /** Whether others should lead if they can, because this node {@link #cannotLead}, or has been swamped or cut off. */
+    /** Whether others should lead if they can, because this node {@link #isUnwell} or has a slow disk. */
     public boolean shunsLeading() {
+        return isUnwell() || transport.ownDisk().isSlow();
+    }
+
+    /** Whether it {@link #cannotLead}, or has been swamped or cut off. */
+    public boolean isUnwell() {
         return cannotLead() || transport.lag().hasBeenSwamped() || transport.isFlapping();
     }
 

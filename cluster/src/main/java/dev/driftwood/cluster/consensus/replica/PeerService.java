@@ -113,12 +113,14 @@ public record PeerService(
                 .setLeader(replica.leader().map(NodeId::toString).orElse(""))
                 .setSound(sound)
                 .setFitToLead(fit)
-                .setKeepsUp(ambition.keepsUp())
+                .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())
                 .setTakesLead(request.getOffersLead()
                         && fit
                         && preferred.equals(Optional.of(host.self()))
                         && ambition.takesAnother())
-                .setPromotable(fit
+                // Copying the shard may itself have made its disk slow.
+                .setPromotable(sound
+                        && !host.isUnwell()
                         && request.getPromotionFrom() == roster.index()
                         && roster.listeners().contains(host.self())
                         && isReadyToVote.test(replica))

@@ -194,7 +194,7 @@ public final class Router {
         };
     }
 
-    /** The replica here, the leader, which need not catch up first, the others, the swamped, and at worst suspects. */
+    /** The replica here, the leader, which need not catch up first, the others, the slow, and at worst suspects. */
     private List<NodeId> readers(GroupId group, Answerer by) {
         var others = new ArrayList<>(search(group).voters());
         Collections.shuffle(others, ThreadLocalRandom.current());
@@ -212,7 +212,9 @@ public final class Router {
                         .filter(others::contains))
                 .ifPresent(readers::add);
         readers.addAll(others);
-        List.copyOf(readers).stream().filter(host.liveness()::isSwamped).forEach(readers::addLast);
+        List.copyOf(readers).stream()
+                .filter(node -> host.liveness().isSwamped(node) || host.liveness().hasSlowDisk(node))
+                .forEach(readers::addLast);
         List<NodeId> trusted = readers.stream()
                 .filter(node -> !host.liveness().isSuspect(node))
                 .toList();

@@ -195,12 +195,20 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
 
     @Override
     public void sync(String file, byte[] value, Runnable onSynced) {
+        if (file.equals(ProgressReporter.LEDGER_FILE)) {
+            transport.ownDisk().time(() -> write(file, value));
+        } else {
+            write(file, value);
+        }
+        onSynced.run();
+    }
+
+    private void write(String file, byte[] value) {
         try {
             register(file).write(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        onSynced.run();
     }
 
     /** Gives the file its full size if it is new. */

@@ -1,0 +1,86 @@
+package dev.driftwood.cluster.transport;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells whether this node's disk is too slow to have commits wait for it. It goes by a small sync that the node makes about
+ * once a second anyway, and that queues at the disk just as a log's does. Thread-safe, and never blocks.
+ *
+ * <p>A leader commits nothing before it has synced it, so one slow disk would hold up every group that its node leads,
+ * although each has a quick majority. Like a {@linkplain Lag swamped} node, it says so on every reply.
+ */
+public final class SlowDiskDetector {
+    /** An invocation takes three commits, one after the other. */
+    private static final long SLOW_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final long BRISK_NANOS = SLOW_NANOS / 4;
+
+    /** Any disk has a slow sync now and then. It takes two among the last few, or one of this length. */
+    private static final long STALLED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long RECENT_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** A disk that has been relieved of its duties looks well for that very reason. */
+    private static final long CONVALESCENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final Logger log = LoggerFactory.getLogger(SlowDiskDetector.class);
+
+    private final LongSupplier nanoTime;
+    private volatile boolean isSyncing;
+    private volatile long beganAt;
+    private volatile long slowUntil;
+    private volatile long lastSlowSyncAt;
+    private volatile long lastSyncNanos;
+
+    SlowDiskDetector(LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+        slowUntil = nanoTime.getAsLong();
+        lastSlowSyncAt = slowUntil - RECENT_NANOS;
+    }
+
+    /** Runs that sync. Only one may run at a time. */
+    public void time(Runnable sync) {
+        beganAt = nanoTime.getAsLong();
+        isSyncing = true;
+        try {
+            sync.run();
+        } finally {
+            finish(nanoTime.getAsLong());
+        }
+    }
+
+    public boolean isSlow() {
+        long now = nanoTime.getAsLong();
+        return (isSyncing && showsSlowness(now)) || slowUntil - now > 0;
+    }
+
+    /** Whether it is so far from slow that a slow one's work would not make it so. */
+    public boolean isBrisk() {
+        return !isSlow() && lastSyncNanos < BRISK_NANOS;
+    }
+
+    private void finish(long now) {
+        lastSyncNanos = now - beganAt;
+        if (showsSlowness(now)) {
+            if (slowUntil - beganAt <= 0) {
+                log.warn(
+                        "This node's disk took {} ms for a small sync, so it hands over its leads until it is well again",
+                        Duration.ofNanos(lastSyncNanos).toMillis());
+            }
+            slowUntil = now + CONVALESCENCE_NANOS;
+        }
+        if (lastSyncNanos >= SLOW_NANOS) {
+            lastSlowSyncAt = now;
+        }
+        isSyncing = false;
+    }
+
+    private boolean showsSlowness(long now) {
+        long began = beganAt;
+        boolean isSecond = began - lastSlowSyncAt < RECENT_NANOS || slowUntil - began > 0;
+        return now - began >= (isSecond ? SLOW_NANOS : STALLED_NANOS);
+    }
+}

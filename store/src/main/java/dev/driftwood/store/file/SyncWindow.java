@@ -1,0 +1,142 @@
+package dev.driftwood.store.file;
+
+import dev.driftwood.cluster.Deadline;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits how many bytes of files are being synced at once, while the disk does not keep up with them. Thread-safe.
+ *
+ * <p>Consensus comes first. Its syncs do not pass through here, but a disk serves them after all that it was given before. So
+ * files wait here and not there, the shortest first, and one that is larger than the window goes in steps.
+ *
+ * <p>The window narrows only when a step is late, to what the disk wrote in the time that was allowed. It is wider than any
+ * file's unsynced part until then, and doubles again with each step that shows room for that.
+ */
+final class SyncWindow {
+    /** A commit waits this long at each of two disks, one after the other. */
+    private static final long TARGET_NANOS = Duration.ofMillis(150).toNanos();
+
+    private static final long NARROWEST_BYTES = 16 << 10;
+    private static final long WIDEST_BYTES = 256 << 20;
+
+    interface Steps {
+        void sync(long position, long length) throws IOException;
+    }
+
+    /** @param bytesAtTheDisk its own, and those that were ahead of it */
+    private record Step(long bytes, long bytesAtTheDisk, long beganAt) {}
+
+    private record Waiter(long bytesLeft, long number, Condition turn) {}
+
+    private final LongSupplier nanoTime;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Queue<Waiter> waiting =
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::bytesLeft).thenComparingLong(Waiter::number));
+    private final Queue<Step> atTheDisk = new ArrayDeque<>();
+    private long arrivals;
+    private long bytesAtTheDisk;
+    private long window = WIDEST_BYTES;
+
+    /** What the disk takes for a sync of next to nothing, which no narrower window would shorten. */
+    private long latencyNanos;
+
+    SyncWindow(LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
+    }
+
+    /**
+     * Covers the range with steps, each when there is room for it.
+     *
+     * @throws DiskTooSlowException if the first has not begun by {@code beginBy}
+     */
+    void sync(long from, long to, Optional<Deadline> beginBy, Steps steps) throws IOException {
+        Step step = null;
+        try {
+            for (long position = from; position < to; position += step.bytes()) {
+                // Without letting go of the lock, or a longer file would slip in between any two steps.
+                lock.lock();
+                try {
+                    if (step != null) {
+                        end(step);
+                        step = null;
+                    }
+                    step = begin(to - position, position == from ? beginBy : Optional.empty());
+                } finally {
+                    wakeTheFirstAndUnlock();
+                }
+                steps.sync(position, step.bytes());
+            }
+        } finally {
+            if (step != null) {
+                lock.lock();
+                end(step);
+                wakeTheFirstAndUnlock();
+            }
+        }
+    }
+
+    private Step begin(long bytesLeft, Optional<Deadline> deadline) throws DiskTooSlowException {
+        var waiter = new Waiter(bytesLeft, arrivals++, lock.newCondition());
+        waiting.add(waiter);
+        wakeTheFirst();
+        try {
+            while (!waiter.equals(waiting.peek()) || !hasRoomFor(Math.min(bytesLeft, window))) {
+                if (deadline.isEmpty()) {
+                    waiter.turn().await();
+                } else if (!waiter.turn().await(deadline.get().remainingNanos(), TimeUnit.NANOSECONDS)) {
+                    throw new DiskTooSlowException();
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new DiskTooSlowException();
+        } finally {
+            waiting.remove(waiter);
+        }
+        long bytes = Math.min(bytesLeft, window);
+        bytesAtTheDisk += bytes;
+        var step = new Step(bytes, bytesAtTheDisk, nanoTime.getAsLong());
+        atTheDisk.add(step);
+        return step;
+    }
+
+    /** A disk that has just slowed down shows it only by a step that does not end. */
+    private boolean hasRoomFor(long bytes) {
+        Step oldest = atTheDisk.peek();
+        return oldest == null
+                || (bytesAtTheDisk + bytes <= window && nanoTime.getAsLong() - oldest.beganAt() < allowedNanos());
+    }
+
+    private void end(Step step) {
+        atTheDisk.remove(step);
+        bytesAtTheDisk -= step.bytes();
+        long took = Math.max(1, nanoTime.getAsLong() - step.beganAt());
+        latencyNanos = step.bytesAtTheDisk() <= NARROWEST_BYTES ? took : Math.min(latencyNanos, took);
+        long fitting = (long) ((double) step.bytesAtTheDisk() * (double) allowedNanos() / (double) took);
+        long next = took > allowedNanos() ? Math.min(window, fitting) : Math.clamp(fitting, window, 2 * window);
+        window = Math.clamp(next, NARROWEST_BYTES, WIDEST_BYTES);
+    }
+
+    private long allowedNanos() {
+        return Math.max(TARGET_NANOS, latencyNanos + latencyNanos / 2);
+    }
+
+    private void wakeTheFirstAndUnlock() {
+        wakeTheFirst();
+        lock.unlock();
+    }
+
+    private void wakeTheFirst() {
+        Optional.ofNullable(waiting.peek()).ifPresent(first -> first.turn().signal());
+    }
+}
