@@ -2,6 +2,7 @@ package dev.driftwood.cluster.load;
 
 import dev.driftwood.cluster.DecayingMean;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * How long the next request of some kind is expected to queue in all, by what the last ones met. In nanoseconds. Not
@@ -28,10 +29,15 @@ final class DelayEstimate {
     /** A function starts where it is admitted, opens its source, and may go on there after a read or a write. */
     private static final int TURNS_AT_THE_GATEWAY = 3;
 
+    /** A flow of a few calls a second has one commit in its recent mean, and that one may have met a fault in its own shard. */
+    private static final int COMMITS_COMPARED = 8;
+
     private final RecentMean longTurns;
     private final RecentMean shortTurns;
     private final RecentMean gatewayTurns;
     private final RecentMean commitsPerNano;
+    private final double[] lastCommits = new double[COMMITS_COMPARED];
+    private long commits;
 
     /** Admitted work that has reached no queue yet. It counts as delay, or a whole surge would pass before any showed. */
     private double unobservedCost;
@@ -97,10 +103,14 @@ final class DelayEstimate {
 
     /**
      * A full log is a queue that nobody quotes, so it shows only in how long commits take. An election makes some commits
-     * slow too, but a queue makes all of them slow. So this takes their harmonic mean, which follows the quickest.
+     * slow too, but a queue makes all of them slow. So this takes their harmonic mean, which follows the quickest, and
+     * counts none as slower than all of the last few.
      */
     void committed(Duration latency) {
-        commitsPerNano.add(1 / believable(latency));
+        lastCommits[(int) (commits++ % COMMITS_COMPARED)] = believable(latency);
+        if (commits >= COMMITS_COMPARED) {
+            commitsPerNano.add(1 / Arrays.stream(lastCommits).min().orElseThrow());
+        }
     }
 
     /** @param otherwise the wait for a long turn to go by, as far as none has been observed lately */

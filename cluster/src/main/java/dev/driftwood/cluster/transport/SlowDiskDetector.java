@@ -41,20 +41,21 @@ public final class SlowDiskDetector {
         lastSlowSyncAt = slowUntil - RECENT_NANOS;
     }
 
-    /** Runs that sync. Only one may run at a time. */
+    /** Runs that sync. Of several at once, only the latest counts before it has ended. */
     public void time(Runnable sync) {
-        beganAt = nanoTime.getAsLong();
+        long began = nanoTime.getAsLong();
+        beganAt = began;
         isSyncing = true;
         try {
             sync.run();
         } finally {
-            finish(nanoTime.getAsLong());
+            finish(began, nanoTime.getAsLong());
         }
     }
 
     public boolean isSlow() {
         long now = nanoTime.getAsLong();
-        return (isSyncing && showsSlowness(now)) || slowUntil - now > 0;
+        return (isSyncing && showsSlowness(beganAt, now)) || slowUntil - now > 0;
     }
 
     /** Whether it is so far from slow that a slow one's work would not make it so. */
@@ -62,10 +63,10 @@ public final class SlowDiskDetector {
         return !isSlow() && lastSyncNanos < BRISK_NANOS;
     }
 
-    private void finish(long now) {
-        lastSyncNanos = now - beganAt;
-        if (showsSlowness(now)) {
-            if (slowUntil - beganAt <= 0) {
+    private void finish(long began, long now) {
+        lastSyncNanos = now - began;
+        if (showsSlowness(began, now)) {
+            if (slowUntil - began <= 0) {
                 log.warn(
                         "This node's disk took {} ms for a small sync, so it hands over its leads until it is well again",
                         Duration.ofNanos(lastSyncNanos).toMillis());
@@ -78,8 +79,7 @@ public final class SlowDiskDetector {
         isSyncing = false;
     }
 
-    private boolean showsSlowness(long now) {
-        long began = beganAt;
+    private boolean showsSlowness(long began, long now) {
         boolean isSecond = began - lastSlowSyncAt < RECENT_NANOS || slowUntil - began > 0;
         return now - began >= (isSecond ? SLOW_NANOS : STALLED_NANOS);
     }

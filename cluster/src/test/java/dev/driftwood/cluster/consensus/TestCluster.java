@@ -286,6 +286,10 @@ final class TestCluster implements AutoCloseable {
             Tap.install(life().transport, rpc, tap);
         }
 
+        Transport transport() {
+            return life().transport;
+        }
+
         RatisGroups groups() {
             return life().groups;
         }

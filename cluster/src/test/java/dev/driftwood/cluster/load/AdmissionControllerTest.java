@@ -91,6 +91,21 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aFewSlowCommitsOfAQuietFlowDoNotHoldBackItsCallsToOtherShards() {
+        Duration cheap = Duration.ofMillis(3);
+        for (int second = 0; second < 20; second++) {
+            pass(Duration.ofSeconds(1));
+            var _ = send(THUMBNAILS, cheap, 1);
+            controller.observeCommit(THUMBNAILS, Duration.ofMillis(second < 17 ? 5 : 3000));
+        }
+
+        List<CompletableFuture<Boolean>> next = send(THUMBNAILS, cheap, 100);
+        pass(Duration.ofMillis(200));
+
+        assertThat(next).allMatch(verdict -> verdict.getNow(false));
+    }
+
+    @Test
     void shortTurnsThatDoNotWaitDoNotHideALongOneThatDoes() {
         controller.observe(THUMBNAILS, Duration.ofSeconds(1), false, THUMBNAIL);
         pass(Duration.ofMillis(100));

@@ -114,7 +114,7 @@ public final class Router {
                             recipient.get(),
                             leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
                             request,
-                            deadline.atMost(PATIENCE_WITH_A_LEADER));
+                            commitsSlowly(group) ? deadline : deadline.atMost(PATIENCE_WITH_A_LEADER));
                     if (!reply.getFrozen()) {
                         return reply;
                     }
@@ -132,6 +132,12 @@ public final class Router {
             pause = longer(pause);
         } while (deadline.pause(pause));
         throw new NotApplied("Cannot write to " + group + ": " + obstacle);
+    }
+
+    /** Such a group may never confirm a command within the usual patience, and another copy would only add to its work. */
+    private boolean commitsSlowly(GroupId group) {
+        List<NodeId> voters = search(group).voters();
+        return host.liveness().needsSlowDisk(voters) || host.liveness().needsStarvedVoter(voters);
     }
 
     public Applied stateOf(GroupId group, Deadline deadline) throws NotApplied {

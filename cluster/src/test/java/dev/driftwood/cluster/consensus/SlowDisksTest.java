@@ -1,0 +1,103 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.wire.Reply;
+import dev.driftwood.cluster.consensus.wire.Request;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The disks only seem slow to their own nodes, so none of this needs root. */
+class SlowDisksTest {
+    private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
+
+    private static final Rpc<Request, Reply> PROPOSE =
+            Rpc.of("group.propose", Lane.CONTROL, Request.parser(), Reply.parser());
+
+    @TempDir
+    Path folder;
+
+    private final AtomicBoolean isOver = new AtomicBoolean();
+
+    @AfterEach
+    void endTheFault() {
+        isOver.set(true);
+    }
+
+    @Test
+    void aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node slow = cluster.node(0);
+
+            slowDown(slow);
+
+            cluster.runUntil(() -> cluster.node(1).leads() || cluster.node(2).leads());
+            slow.save("meanwhile");
+            endTheFault();
+            cluster.settle();
+        }
+    }
+
+    @Test
+    void aGroupThatNeedsASlowDiskWaitsLongerForItsFollowersAndOneThatDoesNotKeepsItsPace() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+
+            slowDown(cluster.node(1));
+            cluster.runUntil(() -> knowsOf(leader, cluster.node(1)) && electionTimeoutMillis(leader) < 2000);
+            slowDown(cluster.node(2));
+
+            cluster.runUntil(() -> electionTimeoutMillis(leader) > 4000);
+        }
+    }
+
+    @Test
+    void aCommandThatSlowDisksTakeSecondsToCommitIsConfirmedAndNotLeftInDoubt() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            slowDown(cluster.node(1));
+            slowDown(cluster.node(2));
+            cluster.runUntil(() -> knowsOf(leader, cluster.node(1))
+                    && knowsOf(leader, cluster.node(2))
+                    && electionTimeoutMillis(leader) > 4000
+                    && leader.leads());
+            leader.save("first");
+            var commitTime = Duration.ofSeconds(3);
+            leader.tap(PROPOSE, (request, caller, node) -> {
+                var reply = node.handle(request, caller);
+                Deadline.after(commitTime).pause(commitTime);
+                return reply;
+            });
+
+            assertThat(leader.append("slow")).isEqualTo(leader.length());
+        }
+    }
+
+    private void slowDown(Node node) {
+        Thread.startVirtualThread(() -> {
+            while (!isOver.get()) {
+                node.transport().ownDisk().time(() -> Deadline.after(SLOW_SYNC).pause(SLOW_SYNC));
+            }
+        });
+    }
+
+    private static boolean knowsOf(Node observer, Node slow) {
+        return observer.transport().hasSlowDisk(slow.id());
+    }
+
+    private static int electionTimeoutMillis(Node node) throws ReflectiveOperationException {
+        return Gates.serverOf(node.replica().orElseThrow()).properties().maxRpcTimeoutMs();
+    }
+}
