@@ -55,6 +55,11 @@ public final class ShardCircuitBreaker {
             return false;
         }
 
+        /** Whether the shard has a majority only with a node whose disk is slow. Never blocks. */
+        default boolean needsSlowDisk(ShardId shard) {
+            return false;
+        }
+
         /** Whether a linearizable read of the key's shard succeeds within {@code patience}. */
         boolean answers(KeyHash key, Duration patience);
     }
@@ -138,6 +143,11 @@ public final class ShardCircuitBreaker {
     /** A shard that is {@link Status#DOWN} may only be very slow. If this holds as well, it has lost its majority. */
     public boolean holdersLookGone(KeyHash key) {
         return shards.looksGone(shards.shardFor(key));
+    }
+
+    /** Whether the key's shard has its majority, and a slow disk in it. Its silence is then no outage. */
+    public boolean isOnlySlow(KeyHash key) {
+        return shards.needsSlowDisk(shards.shardFor(key)) && !holdersLookGone(key);
     }
 
     public boolean isStarved(ShardId shard) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.wire.Envelope;
+import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Request;
 import dev.driftwood.cluster.transport.Lane;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The disks only seem slow to their own nodes, so none of this needs root. */
 class SlowDisksTest {
     private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
+    private static final Duration SLOW_VOTE = Duration.ofMillis(1500);
 
     private static final Rpc<Request, Reply> PROPOSE =
             Rpc.of("group.propose", Lane.CONTROL, Request.parser(), Reply.parser());
@@ -59,6 +63,37 @@ class SlowDisksTest {
             slowDown(cluster.node(2));
 
             cluster.runUntil(() -> electionTimeoutMillis(leader) > 4000);
+        }
+    }
+
+    @Test
+    void theOnlySoundDiskTakesTheLeadAlthoughTheVotesTakeSeconds() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            Node slow = cluster.node(1);
+            Node sound = cluster.node(2);
+            first.save("first");
+            cluster.runUntil(() -> !sound.localItems().isEmpty());
+            slowDown(slow);
+            cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
+            slow.tap(Raft.MESSAGE, (request, caller, node) -> {
+                Envelope reply = node.handle(request, caller);
+                if (request.getKind() == Envelope.Kind.VOTE) {
+                    Deadline.after(SLOW_VOTE).pause(SLOW_VOTE);
+                }
+                return reply;
+            });
+            sound.tap(Raft.MESSAGE, (request, caller, node) -> {
+                if (caller.node().equals(slow.id()) && request.getKind() == Envelope.Kind.VOTE) {
+                    throw new CallFailed.Refused("only the sound disk may win");
+                }
+                return node.handle(request, caller);
+            });
+
+            first.stop();
+
+            cluster.runUntil(sound::leads);
         }
     }
 

@@ -36,6 +36,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     /** Those steps take longer while the node lags, and so does telling the client. So they begin this much sooner. */
     private static final int LAGS_TO_CLOSE = 80;
 
+    /** Also the limit while those steps need a slow disk. */
     private static final Duration LEAST_TIME_LIMIT = Duration.ofSeconds(18);
 
     /** A starved shard can afford no second attempt, and may take most of the promised time to commit a failure. */
@@ -68,8 +69,12 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
             watch.seeOutageOfShardToWrite();
         }
         if (lastWrite == Status.DOWN) {
-            return Optional.of(() -> suspend(invocation, invocation.lastWrite()));
+            // A suspension gives new time, which a shard that is only slow does not earn while the promise can be kept.
+            return isOnlySlow(invocation.lastWrite()) && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
+                    ? Optional.empty()
+                    : Optional.of(() -> suspend(invocation, invocation.lastWrite()));
         } else if (obstacle == Status.DOWN
+                && !isOnlySlow(invocation.blockedAt())
                 && invocation.isBlockedAtWrite()
                 && invocation.intents() > 0
                 && Ledger.maySuspendMore(counters)) {
@@ -77,7 +82,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         } else if (lastWrite == Status.STARVED || (lastWrite == Status.ANSWERING && needsStarvedShard)) {
             return retryOrGiveUp(invocation, watch, false, STARVED_TIME_LIMIT);
         } else if (lastWrite == Status.ANSWERING) {
-            return retryOrGiveUp(invocation, watch, obstacle == Status.ANSWERING, timeLimit());
+            return retryOrGiveUp(invocation, watch, obstacle == Status.ANSWERING, timeLimit(invocation));
         }
         return Optional.empty();
     }
@@ -93,6 +98,10 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     private boolean holdersLookGone(Optional<KeyHash> key) {
         return key.filter(node.breaker()::holdersLookGone).isPresent();
+    }
+
+    private boolean isOnlySlow(Optional<KeyHash> key) {
+        return key.filter(node.breaker()::isOnlySlow).isPresent();
     }
 
     private Status statusOf(Optional<KeyHash> needed) {
@@ -161,7 +170,10 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         return Collections.max(List.of(invocation.replayCpu(), node.runner().usualCpu(invocation.code())));
     }
 
-    private Duration timeLimit() {
+    private Duration timeLimit(Unfinished invocation) {
+        if (isOnlySlow(invocation.lastWrite()) || node.breaker().isOnlySlow(invocation.number().home())) {
+            return LEAST_TIME_LIMIT;
+        }
         return Collections.max(
                 List.of(LEAST_TIME_LIMIT, TIME_LIMIT.minus(node.runner().lag().multipliedBy(LAGS_TO_CLOSE))));
     }

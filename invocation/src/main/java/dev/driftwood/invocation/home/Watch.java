@@ -25,7 +25,7 @@ final class Watch {
     /** A node may lead a home and yet never become ready. */
     private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(8).toNanos();
 
-    private static final Duration PROMISED_TIME = Duration.ofSeconds(30);
+    static final Duration PROMISED_TIME = Duration.ofSeconds(30);
 
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
 

@@ -50,6 +50,11 @@ public record MappedShards(MapCache maps, Liveness liveness, Homes homes, Boolea
     }
 
     @Override
+    public boolean needsSlowDisk(ShardId shard) {
+        return liveness.needsSlowDisk(maps.current().holders(shard));
+    }
+
+    @Override
     public boolean answers(KeyHash key, Duration patience) {
         return homes.answers(key, patience);
     }

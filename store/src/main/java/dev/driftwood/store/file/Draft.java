@@ -68,6 +68,10 @@ public final class Draft implements AutoCloseable {
         syncs.syncIfDue(path, position, length);
     }
 
+    FileSyncs syncs() {
+        return syncs;
+    }
+
     Path path() {
         return path;
     }

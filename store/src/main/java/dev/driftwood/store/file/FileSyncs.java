@@ -23,7 +23,22 @@ final class FileSyncs {
     /** After this a short file would be too late for its client. A long one is worth waiting for. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
-    private final SyncWindow window = new SyncWindow(System::nanoTime);
+    private final SyncWindow window;
+    private final boolean isBackground;
+
+    FileSyncs() {
+        this(new SyncWindow(System::nanoTime), false);
+    }
+
+    private FileSyncs(SyncWindow window, boolean isBackground) {
+        this.window = window;
+        this.isBackground = isBackground;
+    }
+
+    /** For repairs, which yield to uploads, and wait for as long as that takes. */
+    FileSyncs inBackground() {
+        return new FileSyncs(window, true);
+    }
 
     /** Call with each range that was written. */
     void syncIfDue(Path path, long position, int length) throws IOException {
@@ -41,12 +56,12 @@ final class FileSyncs {
                 path,
                 lastDue,
                 Math.max(1, size),
-                lastDue == 0 ? Optional.of(Deadline.after(LONGEST_WAIT)) : Optional.empty());
+                lastDue == 0 && !isBackground ? Optional.of(Deadline.after(LONGEST_WAIT)) : Optional.empty());
     }
 
     /** Only the last step is needed for safety. It syncs all of the file, whatever the others have done. */
     private void syncInSteps(Path path, long from, long to, Optional<Deadline> beginBy) throws IOException {
-        window.sync(from, to, beginBy, (position, length) -> {
+        window.sync(from, to, isBackground, beginBy, (position, length) -> {
             if (position + length < to) {
                 syncRange(path, position, length);
             } else {

@@ -131,6 +131,11 @@ public final class Shelf {
         return new Draft(unusedPath(), space, syncs);
     }
 
+    /** For repair, whose syncs yield to those of uploads. */
+    public Draft draftInBackground() throws IOException {
+        return new Draft(unusedPath(), space, syncs.inBackground());
+    }
+
     /** For a request. See {@link Draft#append(ByteBuffer, Supplier)}. */
     public Draft draft(Supplier<Deadline> patience) throws IOException {
         return DiskWriters.run(this::draft, patience, Draft::close);
@@ -158,12 +163,12 @@ public final class Shelf {
 
     /** Makes the received chunks a durable file, unless a sound one is here already. */
     public void seal(StoredFile file) throws IOException {
-        install(file, incoming.resolve(nameOf(file.getTicket())));
+        install(file, incoming.resolve(nameOf(file.getTicket())), syncs);
     }
 
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
     public void seal(StoredFile file, Draft draft) throws IOException {
-        install(file, Files.createLink(unusedPath(), draft.path()));
+        install(file, Files.createLink(unusedPath(), draft.path()), draft.syncs());
     }
 
     /** Whether the file is here and every byte of it passes. If so, it is also durable when this returns. */
@@ -184,13 +189,13 @@ public final class Shelf {
         }
     }
 
-    private void install(StoredFile file, Path source) throws IOException {
+    private void install(StoredFile file, Path source, FileSyncs through) throws IOException {
         ReentrantLock lock = sealLockOf(file.getTicket());
         lock.lock();
         try {
             if (!confirm(file, System::nanoTime)) {
                 verify(source, file, System::nanoTime);
-                place(file, source);
+                place(file, source, through);
             }
         } finally {
             lock.unlock();
@@ -208,7 +213,7 @@ public final class Shelf {
         try {
             BitSet lost = unsoundBlocks(draft.path(), file, 0, file.getSize());
             if (lost.stream().allMatch(block -> isProvedUnsound(file, block))) {
-                place(file, draft.path());
+                place(file, draft.path(), draft.syncs());
             }
         } finally {
             lock.unlock();
@@ -240,8 +245,8 @@ public final class Shelf {
         }
     }
 
-    private void place(StoredFile file, Path source) throws IOException {
-        syncs.syncFinished(source);
+    private void place(StoredFile file, Path source, FileSyncs through) throws IOException {
+        through.syncFinished(source);
         Files.createDirectories(folderOf(file.getTicket()));
         Files.move(source, pathOf(file.getTicket()), ATOMIC_MOVE);
         syncFolders(file.getTicket());

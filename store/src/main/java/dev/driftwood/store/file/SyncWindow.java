@@ -17,7 +17,8 @@ import java.util.function.LongSupplier;
  * Limits how many bytes of files are being synced at once, while the disk does not keep up with them. Thread-safe.
  *
  * <p>Consensus comes first. Its syncs do not pass through here, but a disk serves them after all that it was given before. So
- * files wait here and not there, the shortest first, and one that is larger than the window goes in steps.
+ * files wait here and not there, and one that is larger than the window goes in steps. They go in the order of their arrival,
+ * but a long file counts as having come later than a short one, and a repair as later still.
  *
  * <p>The window narrows only when a step is late, to what the disk wrote in the time that was allowed. It is wider than any
  * file's unsynced part until then, and doubles again with each step that shows room for that.
@@ -29,6 +30,9 @@ final class SyncWindow {
     private static final long NARROWEST_BYTES = 16 << 10;
     private static final long WIDEST_BYTES = 256 << 20;
 
+    private static final long LATER_FOR_EACH_BYTE_NANOS = 1000;
+    private static final long LATER_IN_BACKGROUND_NANOS = Duration.ofSeconds(30).toNanos();
+
     interface Steps {
         void sync(long position, long length) throws IOException;
     }
@@ -36,14 +40,13 @@ final class SyncWindow {
     /** @param bytesAtTheDisk its own, and those that were ahead of it */
     private record Step(long bytes, long bytesAtTheDisk, long beganAt) {}
 
-    private record Waiter(long bytesLeft, long number, Condition turn) {}
+    private record Waiter(long rank, Condition turn) {}
 
     private final LongSupplier nanoTime;
     private final ReentrantLock lock = new ReentrantLock();
     private final Queue<Waiter> waiting =
-            new PriorityQueue<>(Comparator.comparingLong(Waiter::bytesLeft).thenComparingLong(Waiter::number));
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::rank));
     private final Queue<Step> atTheDisk = new ArrayDeque<>();
-    private long arrivals;
     private long bytesAtTheDisk;
     private long window = WIDEST_BYTES;
 
@@ -59,18 +62,21 @@ final class SyncWindow {
      *
      * @throws DiskTooSlowException if the first has not begun by {@code beginBy}
      */
-    void sync(long from, long to, Optional<Deadline> beginBy, Steps steps) throws IOException {
+    void sync(long from, long to, boolean isBackground, Optional<Deadline> beginBy, Steps steps) throws IOException {
+        long rank = nanoTime.getAsLong()
+                + (to - from) * LATER_FOR_EACH_BYTE_NANOS
+                + (isBackground ? LATER_IN_BACKGROUND_NANOS : 0);
         Step step = null;
         try {
             for (long position = from; position < to; position += step.bytes()) {
-                // Without letting go of the lock, or a longer file would slip in between any two steps.
+                // Without letting go of the lock, or a later file would slip in between any two steps.
                 lock.lock();
                 try {
                     if (step != null) {
                         end(step);
                         step = null;
                     }
-                    step = begin(to - position, position == from ? beginBy : Optional.empty());
+                    step = begin(rank, to - position, position == from ? beginBy : Optional.empty());
                 } finally {
                     wakeTheFirstAndUnlock();
                 }
@@ -85,8 +91,8 @@ final class SyncWindow {
         }
     }
 
-    private Step begin(long bytesLeft, Optional<Deadline> deadline) throws DiskTooSlowException {
-        var waiter = new Waiter(bytesLeft, arrivals++, lock.newCondition());
+    private Step begin(long rank, long bytesLeft, Optional<Deadline> deadline) throws DiskTooSlowException {
+        var waiter = new Waiter(rank, lock.newCondition());
         waiting.add(waiter);
         wakeTheFirst();
         try {

@@ -75,7 +75,7 @@ final class Fetcher {
         BlockSums sums = new BlockSums(file.getTicket());
         boolean isWhole = true;
         long blockByBlockUntil = 0;
-        try (Draft draft = shelf.draft()) {
+        try (Draft draft = shelf.draftInBackground()) {
             for (long at = 0; at < file.getSize(); at = sums.size()) {
                 int most = at < blockByBlockUntil ? BLOCK_BYTES : FileService.CHUNK_BYTES;
                 int length = (int) Math.min(most, file.getSize() - at);

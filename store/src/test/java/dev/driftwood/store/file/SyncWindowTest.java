@@ -98,6 +98,6 @@ class SyncWindowTest {
     }
 
     private void syncNow(long bytes, SyncWindow.Steps steps) throws IOException {
-        window.sync(0, bytes, Optional.of(Deadline.after(Duration.ZERO)), steps);
+        window.sync(0, bytes, false, Optional.of(Deadline.after(Duration.ZERO)), steps);
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * is made under the right lock. Whatever ends an election does so under the lock too, so one that is still running when
  * it has the lock is still the server's current one.
  */
-record Candidacy(RaftServer.Division division, Configurations configurations, Object election, Object wrapper)
+record Candidacy(RaftServer.Division division, Configurations configurations, Object election, Object wrapper, boolean votesAreSlow)
         implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");
@@ -33,8 +33,12 @@ record Candidacy(RaftServer.Division division, Configurations configurations, Ob
     private static final Field CURRENT = field(inner("RoleInfo"), "leaderElection");
     private static final Set<String> CHANGES = Set.of("initElection", "changeToLeader", "rejected");
 
-    /** Call it before asking for any vote. Returns false if no election is under way any more. */
-    static boolean guard(RaftServer.Division division, Configurations configurations) {
+    /**
+     * Call it before asking for any vote. Returns false if no election is under way any more.
+     *
+     * @param votesAreSlow whether to wait for them for longer than an election timeout
+     */
+    static boolean guard(RaftServer.Division division, Configurations configurations, boolean votesAreSlow) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -42,7 +46,7 @@ record Candidacy(RaftServer.Division division, Configurations configurations, Ob
         synchronized (election) {
             Object wrapper = read(WRAPPER, election);
             if (!Proxy.isProxyClass(wrapper.getClass())) {
-                var guarded = new Candidacy(division, configurations, election, wrapper);
+                var guarded = new Candidacy(division, configurations, election, wrapper, votesAreSlow);
                 Class<?>[] face = {WRAPPER.getType()};
                 write(WRAPPER, election, Proxy.newProxyInstance(ELECTION.getClassLoader(), face, guarded));
             }
@@ -52,6 +56,9 @@ record Candidacy(RaftServer.Division division, Configurations configurations, Ob
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
+        if (votesAreSlow && method.getName().equals("getRandomElectionTimeout")) {
+            return ElectionTimeout.WHEN_SLOW;
+        }
         method.setAccessible(true);
         try {
             if (!CHANGES.contains(method.getName())) {

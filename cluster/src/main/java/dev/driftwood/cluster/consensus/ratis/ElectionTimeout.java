@@ -15,12 +15,12 @@ import org.apache.ratis.util.TimeDuration;
 final class ElectionTimeout {
     private static final Field LONGEST = Internals.field(Internals.inner("DivisionPropertiesImpl"), "rpcTimeoutMax");
     private static final TimeDuration USUAL = time(RatisSettings.LONGEST_ELECTION_TIMEOUT);
-    private static final TimeDuration WHEN_SWAMPED = time(Duration.ofSeconds(5));
+    static final TimeDuration WHEN_SLOW = time(Duration.ofSeconds(5));
 
     private ElectionTimeout() {}
 
-    static void set(RaftServer.Division division, boolean isSwamped) {
-        Internals.write(LONGEST, division.properties(), isSwamped ? WHEN_SWAMPED : USUAL);
+    static void set(RaftServer.Division division, boolean isSlow) {
+        Internals.write(LONGEST, division.properties(), isSlow ? WHEN_SLOW : USUAL);
     }
 
     private static TimeDuration time(Duration duration) {

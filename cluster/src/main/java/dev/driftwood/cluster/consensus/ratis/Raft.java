@@ -255,9 +255,14 @@ public final class Raft implements AutoCloseable {
         return inbound.confirm(leader, rest);
     }
 
-    /** Call it a few times a second, with whether this replica is swamped, or needs a swamped node or a slow disk for a majority. */
+    /**
+     * Call it a few times a second. A follower with a sound disk stays impatient, so that it soon replaces a leader whose disk has stalled.
+     *
+     * @param isSwamped whether this replica is swamped, or needs one that is for a majority
+     */
     public void allowForSlowness(boolean isSwamped) {
-        ElectionTimeout.set(division, isSwamped);
+        boolean waitsForDisks = standing.needsSlowDisk() && (info.isLeader() || standing.hasSlowDisk());
+        ElectionTimeout.set(division, isSwamped || waitsForDisks);
     }
 
     /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */

@@ -89,7 +89,16 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        return Candidacy.guard(division, new Configurations(division, state));
+        return Candidacy.guard(division, new Configurations(division, state), needsSlowDisk());
+    }
+
+    /** Whether the group has no majority without a slow disk. */
+    boolean needsSlowDisk() {
+        return host.liveness().needsSlowDisk(state.context().roster().voters());
+    }
+
+    boolean hasSlowDisk() {
+        return host.liveness().hasSlowDisk(host.self());
     }
 
     /**

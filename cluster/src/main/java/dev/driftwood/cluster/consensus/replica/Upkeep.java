@@ -201,7 +201,7 @@ public final class Upkeep implements AutoCloseable {
                         .ifPresent(
                                 leader -> errand(replica.group(), new Mending(host, replicas, replica, leader)::run));
             } else {
-                replica.raft().allowForSlowness(reliesOnSwampedNodes(replica) || reliesOnSlowDisks(replica));
+                replica.raft().allowForSlowness(reliesOnSwampedNodes(replica));
                 if (!full) {
                     replica.compaction().runIfDue();
                 }
@@ -219,10 +219,6 @@ public final class Upkeep implements AutoCloseable {
         boolean isSlow = host.liveness().isSwamped(host.self())
                 || roster.voters().stream().filter(host.liveness()::isSwamped).count() >= roster.majority();
         return isSlow && roster.voters().stream().noneMatch(host.liveness()::isSuspect);
-    }
-
-    private boolean reliesOnSlowDisks(LocalReplica replica) {
-        return host.liveness().needsSlowDisk(replica.context().roster().voters());
     }
 
     private void replaceDeadLeaders(ClusterMap map) {

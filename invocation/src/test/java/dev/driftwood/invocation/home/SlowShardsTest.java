@@ -1,0 +1,189 @@
+package dev.driftwood.invocation.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Replica;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.FirstStep;
+import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.invocation.wire.Stamp;
+import dev.driftwood.invocation.wire.Verdict;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.WriteResult;
+import java.lang.reflect.Proxy;
+
+/** An invocation that has written, and whose attempts never end. Its shards are slow, and all their holders are heard. */
+class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircuitBreaker.Shards {
+    private static final ShardId HOME = new ShardId(1);
+    private static final ShardId WRITTEN = new ShardId(2);
+    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
+
+    private final MemoryTable table = new MemoryTable();
+    private final Homes homes = new Homes(this);
+    private long index;
+    private long now;
+    private boolean isSilent;
+    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
+    private final ObjectCalls store = (ObjectCalls) Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectCalls.class},
+            (_, _, _) -> new WriteResult.Written(1, 0, ""));
+    private final Recovery recovery = new Recovery(
+            HOME,
+            new Recovery.Surroundings(
+                    homes,
+                    new Closing(homes, store),
+                    breaker,
+                    this,
+                    new RetryPace(2, () -> now),
+                    _ -> {},
+                    Runnable::run,
+                    () -> now));
+
+    @Test
+    void theSilenceOfAShardWithSlowDisksEarnsNoNewTime() throws Exception {
+        acceptAndBlock();
+
+        isSilent = true;
+        reviewUntil(Duration.ofSeconds(25));
+        isSilent = false;
+        reviewUntil(Duration.ofSeconds(27));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void oneThatOutlastsThePromiseIsAnOutageAfterAll() throws Exception {
+        acceptAndBlock();
+
+        isSilent = true;
+        reviewUntil(Duration.ofSeconds(31));
+
+        assertThat(entry().hasSuspension()).isTrue();
+    }
+
+    private void acceptAndBlock() throws HomeUnreachable {
+        var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
+        Request request = Request.newBuilder().setId("id").build();
+        var number = InvocationNumber.of(
+                homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
+        homes.block(number, Blocked.newBuilder().setName("test/written").build());
+    }
+
+    private Entry entry() throws HomeUnreachable {
+        return homes.find("id").orElseThrow();
+    }
+
+    private void reviewUntil(Duration time) throws NotApplied {
+        for (; now < time.toNanos(); now += REVIEW_INTERVAL.toNanos()) {
+            breaker.tick();
+            recovery.review(this);
+        }
+    }
+
+    @Override
+    public ShardId shardFor(KeyHash key) {
+        return key.equals(InvocationIds.homeOf("id")) ? HOME : WRITTEN;
+    }
+
+    @Override
+    public List<KeyHash> oneKeyOfEach() {
+        return List.of();
+    }
+
+    @Override
+    public boolean looksDown(ShardId shard) {
+        return false;
+    }
+
+    @Override
+    public boolean needsSlowDisk(ShardId shard) {
+        return shard.equals(WRITTEN);
+    }
+
+    @Override
+    public boolean answers(KeyHash key, Duration patience) {
+        return !isSilent || shardFor(key).equals(HOME);
+    }
+
+    @Override
+    public Duration usualCpu(String code) {
+        return Duration.ofMillis(500);
+    }
+
+    @Override
+    public boolean hasRoom() {
+        return true;
+    }
+
+    @Override
+    public boolean admitRetry(Duration cpu) {
+        return true;
+    }
+
+    @Override
+    public Duration lag() {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public void start(Verdict granted) {}
+
+    @Override
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        index++;
+        return new HomeMachine().apply(command, table, context());
+    }
+
+    @Override
+    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+        return new HomeMachine().query(query, table, context());
+    }
+
+    @Override
+    public GroupId group() {
+        return HOME;
+    }
+
+    @Override
+    public boolean isLeader() {
+        return true;
+    }
+
+    @Override
+    public long term() {
+        return 1;
+    }
+
+    @Override
+    public Context context() {
+        return new Context(HOME, index, Roster.UNKNOWN, HashRange.ALL);
+    }
+
+    @Override
+    public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
+        return reader.apply(table, context());
+    }
+}
