@@ -6,6 +6,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.consensus.wire.Reply;
@@ -14,6 +15,7 @@ import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,30 @@ class SlowDisksTest {
             slow.save("meanwhile");
             endTheFault();
             cluster.settle();
+        }
+    }
+
+    @Test
+    void aSlowLeaderThatCannotHandOverIsReplaced() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node slow = cluster.node(0);
+            for (Node follower : List.of(cluster.node(1), cluster.node(2))) {
+                follower.tap(LocalReplica.STATUS, (request, caller, node) -> {
+                    if (caller.node().equals(slow.id())) {
+                        throw new CallFailed.Refused("it finds no successor");
+                    }
+                    return node.handle(request, caller);
+                });
+            }
+
+            slowDown(slow);
+
+            cluster.runUntil(() -> {
+                cluster.node(1).save("so that they hear from it");
+                cluster.node(2).save("so that they hear from it");
+                return cluster.node(1).leads() || cluster.node(2).leads();
+            });
         }
     }
 

@@ -10,6 +10,7 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Poll;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -17,12 +18,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader whose port is closed, without waiting for an election timeout. Each survivor compares logs with the
+ * Replaces a leader without waiting for an election timeout. Each survivor compares logs with the
  * others, and only the one that is sure to win stands. It is an ordinary election, so a mistake costs nothing but time.
  */
-record Succession(ReplicaHost host, LocalReplica replica, NodeId deadLeader) {
+record Succession(ReplicaHost host, LocalReplica replica, NodeId leader, Cause cause) {
     private static final Logger log = LoggerFactory.getLogger(Succession.class);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
+
+    enum Cause {
+        CLOSED_PORT,
+        /** Such a leader still sends a heartbeat now and then, and a hand-over has to wait for its disk like any commit. */
+        SLOW_DISK
+    }
 
     void run() {
         long term = replica.term();
@@ -30,28 +37,36 @@ record Succession(ReplicaHost host, LocalReplica replica, NodeId deadLeader) {
         var request =
                 StatusRequest.newBuilder().setGroup(replica.group().value()).build();
         Deadline deadline = Deadline.after(POLL_TIMEOUT);
+        var asked = new HashSet<>(voters);
+        if (cause == Cause.SLOW_DISK) {
+            asked.remove(leader);
+        }
         Map<NodeId, Status> survivors = Poll.<NodeId, Status>of(
-                        voters, voter -> host.transport().call(voter, LocalReplica.STATUS, request, deadline))
+                        asked, voter -> host.transport().call(voter, LocalReplica.STATUS, request, deadline))
                 .await(_ -> false, deadline);
         boolean undisputed = survivors.size() > voters.size() / 2
-                && !survivors.containsKey(deadLeader)
+                && !survivors.containsKey(leader)
                 && survivors.values().stream().allMatch(status -> status.getTerm() <= term);
         if (undisputed && heir(survivors).equals(host.self())) {
-            log.info("Standing for {}, since the port of its leader {} is closed", replica.group(), deadLeader);
+            log.info(
+                    "Standing for {}, since the {}",
+                    replica.group(),
+                    (cause == Cause.CLOSED_PORT ? "port of its leader %s is closed" : "disk of its leader %s is slow")
+                            .formatted(leader));
             try {
-                replica.raft().standAtOnce(deadLeader, term);
+                replica.raft().standAtOnce(leader, term);
             } catch (CallFailed _) {
                 // The election timeout is still running.
             }
         }
     }
 
-    /** Ties are broken differently in each group, so that one node does not inherit them all. */
+    /** Among the fit, ties are broken differently in each group, so that one node does not inherit them all. */
     private NodeId heir(Map<NodeId, Status> survivors) {
         Comparator<Map.Entry<NodeId, Status>> byLog = Comparator.comparing(each ->
                 new LogPosition(each.getValue().getLastTerm(), each.getValue().getLastIndex()));
         return survivors.entrySet().stream()
-                .max(byLog.thenComparingLong(each -> new SplittableRandom(
+                .max(byLog.thenComparing(each -> each.getValue().getFitToLead()).thenComparingLong(each -> new SplittableRandom(
                                 each.getKey().disk() + replica.group().value())
                         .nextLong()))
                 .orElseThrow()

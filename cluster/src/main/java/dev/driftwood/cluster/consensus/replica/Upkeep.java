@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -50,6 +51,9 @@ public final class Upkeep implements AutoCloseable {
     /** Long enough for a machine nearby to refuse a connection. An open one is not waited for at all. */
     private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(10);
 
+    /** A leader with a slow disk gets this long to give up the lead by itself, which leaves no write in doubt. */
+    private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(1);
+
     private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(2);
 
     /** Asks a group where it stands, linearizably. */
@@ -74,6 +78,7 @@ public final class Upkeep implements AutoCloseable {
     private volatile boolean stopping;
     private volatile Deadline stirredUntil = Deadline.after(STIRRED_FOR);
     private volatile boolean resting;
+    private Map<GroupId, Deadline> handOversDue = Map.of();
     private Deadline nextBeat = Deadline.after(Duration.ZERO);
 
     public Upkeep(ReplicaHost host, Replicas replicas, Inquiry inquiry) {
@@ -190,6 +195,7 @@ public final class Upkeep implements AutoCloseable {
             }
         }
         replaceDeadLeaders(map);
+        replaceSlowLeaders();
         for (LocalReplica replica : replicas.all()) {
             if (needsReopening(replica)) {
                 replicas.reopen(replica);
@@ -231,8 +237,24 @@ public final class Upkeep implements AutoCloseable {
                                     .filter(member -> host.transport()
                                             .isPortClosed(member.address(), Deadline.after(KNOCK_TIMEOUT)))
                                     .isPresent()))
-                    .ifPresent(leader -> errand(replica.group(), new Succession(host, replica, leader)::run));
+                    .ifPresent(leader -> errand(replica.group(), new Succession(host, replica, leader, Succession.Cause.CLOSED_PORT)::run));
         }
+    }
+
+    private void replaceSlowLeaders() {
+        var stillSlow = new HashMap<GroupId, Deadline>();
+        boolean isFit = !host.shunsLeading() && host.transport().ownDisk().isBrisk();
+        for (LocalReplica replica : replicas.all()) {
+            Optional<NodeId> leader = replica.leader().filter(_ -> isFit).filter(host.liveness()::hasSlowDisk);
+            if (leader.isPresent()) {
+                Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
+                stillSlow.put(replica.group(), due);
+                if (due.hasPassed()) {
+                    errand(replica.group(), new Succession(host, replica, leader.get(), Succession.Cause.SLOW_DISK)::run);
+                }
+            }
+        }
+        handOversDue = stillSlow;
     }
 
     /** A leader may have called for the replica before the map said that it is one of the founders. */
