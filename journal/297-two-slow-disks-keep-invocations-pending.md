@@ -1,4 +1,4 @@
-# Two slow disks keep accepted invocations pending (open)
+# Two slow disks kept accepted invocations pending
 
 ## How it showed
 
@@ -7,32 +7,42 @@ wrote to this shard, were all still pending after 45 to 55 s.
 
 ## Cause
 
-Their write may have reached the shard, so only the shard can settle it, and it commits nothing. We found three reasons:
+Their write may have reached the shard, so only the shard can settle it, and it committed nothing:
 
-1. Every upload is synced at once, and the log's sync queues behind all of them.
-2. An answer that waits for a sync then takes longer than the election timeout of 0.9 to 1.3 s. The leader steps down, and elections time out too.
-3. Each new term opens a segment and fills 256 KiB of it, which is a second of the better disk, for each of its twelve groups.
+1. Every upload was synced at once, and the log's sync queued behind all of them.
+2. An answer that waited for a sync then took longer than the election timeout of 0.9 to 1.3 s. The leader stepped down, and elections timed out too.
+3. Each new term opened a segment and filled 256 KiB of it, which is a second of the better disk, for each of its twelve groups.
+
+Two more timers showed once those were mended: [506](506-a-slow-commit-was-never-confirmed.md) and [507](507-a-slow-shard-earned-new-time.md).
 
 ## Fix
 
-**None has landed.** Each row is one run on seven nodes, and adds to the one before.
+1. `SyncWindow` gives a disk only as many bytes of files as it writes in 150 ms. It narrows only after a late sync. It allows for what a sync of next to nothing takes,
+   so it does not collapse on a disk that is far away and not slow. Short files go first, and repairs last.
+2. Each node times the sync of its ledger (`SlowDiskDetector`), and says on every reply whether its disk is slow. Only a group that has no majority without such a disk
+   gets 5 s: its leader, its candidates and its slow followers do. A follower with a quick disk stays impatient. When it did not, a stalled leader stayed for 10 s.
+3. Segments are filled 16 KiB at a time.
+
+An earlier trial gave every group 5 s, and every disk a window. Each of its rows is one run on seven nodes, and adds to the one before.
 
 | Tried | Pending after over 40 s |
 |---|---|
 | Nothing | 20 of 20 |
-| A window for files' syncs, as wide as the disk writes in 1 s, with larger files synced in steps | 13 of 13, twice |
+| A window as wide as the disk writes in 1 s | 13 of 13, twice |
 | A window of 100 ms | 13 of 13 |
 | Segments filled 16 KiB at a time | 12 of 14 |
 | An election timeout of up to 5 s | 5 of 25 |
 | The window at most doubles with each step | 0 of 24 |
 
-So it can be fixed, but not with the last row as it is. That slows every failover, and by reading, a window of 100 ms would collapse on a healthy disk whose syncs take longer than
-that. Both must apply only while a disk is slow, and the shard's healthy holder has to learn of that too. There was no time to build and test this.
-
 ## Test
 
-`SlowMajorityTest`, which is expected to fail. It needs root.
+`SlowMajorityTest`, which was expected to fail, passes. It needs root. `SyncWindowTest`, `SlowDiskDetectorTest` and `SlowDisksTest` have the rules. The first reproduction
+now leaves 0 of 26 pending.
 
 ## Cost
 
-None.
+A log's file grows sixteen times as often, and each time its sync also writes its length. On a disk that is saturated, files are synced in steps, an upload of up to 8 MiB
+is dropped and sent again after 5 s of waiting, and a repair waits for up to 30 s of newer uploads. Neither was measured alone. Replies have a new field, `slow_disk`.
+
+A disk that falls from full speed to a crawl still has to write what it was given before. And a majority that needs a disk which syncs nothing at all cannot settle
+a write, so an invocation that has written there waits for it, as in any outage.

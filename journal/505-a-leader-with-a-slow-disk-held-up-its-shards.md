@@ -1,0 +1,24 @@
+# A leader with a slow disk held up shards that had a quick majority
+
+## How it showed
+
+`./driftwood chaos --faults slow_disk,stalled_disk --seed 9149 --minutes 3` broke ISOLATED: calls were late although two of their shard's three disks were well.
+
+## Cause
+
+A leader commits nothing before its own disk has it, and nothing moved the lead away from a slow disk. Even a stalled one could keep it for seconds, since its
+heartbeats only came less often. And a read at a slow follower first waited for that follower to catch up.
+
+## Fix
+
+A node whose disk is slow (`SlowDiskDetector`) hands over its leads, as a swamped one does, and is asked last for reads. That alone was not enough: a hand-over waits for the
+entry that is under way, and in one campaign took 5 s and failed. So after a second the followers hold an election, as they do when a leader's port is closed (`Succession`).
+Only a node whose own disk is four times quicker than the limit takes such a lead, so leads do not go round among disks that are all alike.
+
+## Test
+
+`SlowDisksTest.aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards` and `aSlowLeaderThatCannotHandOverIsReplaced`.
+
+## Cost
+
+Two elections for each lead of a node whose disk was slow for a moment. The forced one can leave the writes that were under way in doubt.
