@@ -171,7 +171,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     }
 
     private Duration timeLimit(Unfinished invocation) {
-        if (isOnlySlow(invocation.lastWrite()) || node.breaker().isOnlySlow(invocation.number().home())) {
+        if (isOnlySlow(invocation.lastWrite())
+                || node.breaker().isOnlySlow(invocation.number().home())) {
             return LEAST_TIME_LIMIT;
         }
         return Collections.max(

@@ -12,27 +12,26 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.WriteResult;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
-
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.store.ObjectCalls;
-import dev.driftwood.store.object.WriteResult;
-import java.lang.reflect.Proxy;
 
 /** An invocation that has written, and whose attempts never end. Its shards are slow, and all their holders are heard. */
 class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircuitBreaker.Shards {

@@ -154,7 +154,9 @@ public final class Sabotage {
     }
 
     private static boolean isSync(Object instruction) {
-        return instruction instanceof InvokeInstruction call && call.name().equalsString("force") && call.type().equalsString("(Z)V");
+        return instruction instanceof InvokeInstruction call
+                && call.name().equalsString("force")
+                && call.type().equalsString("(Z)V");
     }
 
     private static void returnTrue(CodeBuilder code) {

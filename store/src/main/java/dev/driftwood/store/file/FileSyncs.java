@@ -75,7 +75,8 @@ final class FileSyncs {
         try (FileChannel channel = FileChannel.open(path, READ, WRITE);
                 Arena arena = Arena.ofConfined()) {
             if (position + length <= channel.size()) {
-                channel.map(FileChannel.MapMode.READ_WRITE, position, length, arena).force();
+                channel.map(FileChannel.MapMode.READ_WRITE, position, length, arena)
+                        .force();
             }
         } catch (UncheckedIOException failure) {
             throw Fatal.stop("could not sync " + path, failure);

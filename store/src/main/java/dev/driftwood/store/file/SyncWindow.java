@@ -44,8 +44,7 @@ final class SyncWindow {
 
     private final LongSupplier nanoTime;
     private final ReentrantLock lock = new ReentrantLock();
-    private final Queue<Waiter> waiting =
-            new PriorityQueue<>(Comparator.comparingLong(Waiter::rank));
+    private final Queue<Waiter> waiting = new PriorityQueue<>(Comparator.comparingLong(Waiter::rank));
     private final Queue<Step> atTheDisk = new ArrayDeque<>();
     private long bytesAtTheDisk;
     private long window = WIDEST_BYTES;

@@ -90,7 +90,8 @@ class SyncWindowTest {
     private List<Long> syncAt(long bytesASecond, long bytes) throws IOException {
         List<Long> steps = new ArrayList<>();
         syncNow(bytes, (position, length) -> {
-            assertThat(position).isEqualTo(steps.stream().mapToLong(step -> step).sum());
+            assertThat(position)
+                    .isEqualTo(steps.stream().mapToLong(step -> step).sum());
             steps.add(length);
             now += Duration.ofSeconds(length).dividedBy(bytesASecond).toNanos();
         });

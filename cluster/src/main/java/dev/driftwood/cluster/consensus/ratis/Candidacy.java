@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * is made under the right lock. Whatever ends an election does so under the lock too, so one that is still running when
  * it has the lock is still the server's current one.
  */
-record Candidacy(RaftServer.Division division, Configurations configurations, Object election, Object wrapper, boolean votesAreSlow)
+record Candidacy(
+        RaftServer.Division division,
+        Configurations configurations,
+        Object election,
+        Object wrapper,
+        boolean votesAreSlow)
         implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");

@@ -66,9 +66,10 @@ record Succession(ReplicaHost host, LocalReplica replica, NodeId leader, Cause c
         Comparator<Map.Entry<NodeId, Status>> byLog = Comparator.comparing(each ->
                 new LogPosition(each.getValue().getLastTerm(), each.getValue().getLastIndex()));
         return survivors.entrySet().stream()
-                .max(byLog.thenComparing(each -> each.getValue().getFitToLead()).thenComparingLong(each -> new SplittableRandom(
-                                each.getKey().disk() + replica.group().value())
-                        .nextLong()))
+                .max(byLog.thenComparing(each -> each.getValue().getFitToLead())
+                        .thenComparingLong(each -> new SplittableRandom(
+                                        each.getKey().disk() + replica.group().value())
+                                .nextLong()))
                 .orElseThrow()
                 .getKey();
     }

@@ -237,7 +237,8 @@ public final class Upkeep implements AutoCloseable {
                                     .filter(member -> host.transport()
                                             .isPortClosed(member.address(), Deadline.after(KNOCK_TIMEOUT)))
                                     .isPresent()))
-                    .ifPresent(leader -> errand(replica.group(), new Succession(host, replica, leader, Succession.Cause.CLOSED_PORT)::run));
+                    .ifPresent(leader -> errand(
+                            replica.group(), new Succession(host, replica, leader, Succession.Cause.CLOSED_PORT)::run));
         }
     }
 
@@ -250,7 +251,9 @@ public final class Upkeep implements AutoCloseable {
                 Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
                 stillSlow.put(replica.group(), due);
                 if (due.hasPassed()) {
-                    errand(replica.group(), new Succession(host, replica, leader.get(), Succession.Cause.SLOW_DISK)::run);
+                    errand(
+                            replica.group(),
+                            new Succession(host, replica, leader.get(), Succession.Cause.SLOW_DISK)::run);
                 }
             }
         }

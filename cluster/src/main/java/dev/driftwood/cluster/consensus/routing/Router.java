@@ -219,7 +219,8 @@ public final class Router {
                 .ifPresent(readers::add);
         readers.addAll(others);
         List.copyOf(readers).stream()
-                .filter(node -> host.liveness().isSwamped(node) || host.liveness().hasSlowDisk(node))
+                .filter(node ->
+                        host.liveness().isSwamped(node) || host.liveness().hasSlowDisk(node))
                 .forEach(readers::addLast);
         List<NodeId> trusted = readers.stream()
                 .filter(node -> !host.liveness().isSuspect(node))
