@@ -1,21 +1,26 @@
-# Seeds that are all empty found a second cluster
+# Seeds that were all empty founded a second cluster
 
 ## How it showed
 
-The documents admitted it. In a test, three seeds return with empty disks and their old settings while the only other member is down, and found a new cluster.
+The documents admitted it. In a test, three seeds returned with empty disks and their old settings while the only other member was down, and founded a new cluster.
 
 ## Cause
 
-They have the same disks and settings, and hear the same, as at the first founding.
+They had the same disks and settings, and heard the same, as at the first founding.
 
 ## Fix
 
-This is open, and no fix was tried yet. Founding would have to take a command of an operator, or a mark that is kept outside the data folder.
+While the map has storage nodes besides the seeds, each node keeps a `FoundingMark` outside its data folder: beside its settings, or in a folder that systemd provides. If any seed has one, none founds.
+They wait for a member's call, and their logs name the file. Seeds that were the whole cluster keep no mark, since emptying them all is how one starts afresh.
+
+Machines that are replaced whole, and given the same settings, have and hear exactly what the first ones did. So either both found or neither does, and that stays open: it would take a founding
+that needs an operator's command, which `cluster.founding_nodes=0` comes to.
 
 ## Test
 
-`DiscoveryTest.seedsThatAreAllEmptiedWaitForAMemberWithTheSettingsThatTheyHad` is expected to fail.
+`DiscoveryTest.seedsThatAreAllEmptiedWaitForAMemberWithTheSettingsThatTheyHad` was seen to fail when the mark is ignored. `seedsThatKeepNothingButTheirSettingsWaitForAMember` shows the remainder,
+and is expected to fail. The unit was not run under systemd.
 
 ## Cost
 
-None, since nothing changed.
+One small file, and one field in a knock's reply. To reuse the seeds of a larger cluster for a new one, delete that file too. A node that cannot write it logs a warning.

@@ -15,6 +15,7 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * that it has the same list of seeds and has never had a map. A seed that lost its disk therefore waits while any other
  * seed is out of reach, and joins as soon as one answers. A majority of the seeds would not do, since empty disks do not
  * remember their votes. For the same reason one seed alone founds nothing, unless told that it is the whole cluster.
- * If every seed is emptied at once and no member calls, only their settings can still know better.
+ * If every seed is emptied at once and no member calls, only a {@link FoundingMark} or their settings can still know better.
  */
 final class Discovery {
     private static final Logger log = LoggerFactory.getLogger(Discovery.class);
@@ -58,6 +59,7 @@ final class Discovery {
     private final Transport transport;
     private final MapCache maps;
     private final Gossip gossip;
+    private final Optional<FoundingMark> mark;
     private final Map<String, Candidate> candidates = new HashMap<>();
     private Deadline gathered = Deadline.after(GATHERING);
 
@@ -71,9 +73,14 @@ final class Discovery {
         this.transport = transport;
         this.maps = maps;
         this.gossip = gossip;
+        this.mark = settings.foundingMark().map(path -> new FoundingMark(path, seeds));
     }
 
     void serve() {
+        mark.ifPresent(own -> {
+            maps.onChange(_ -> own.follow(maps.current()));
+            own.follow(maps.current());
+        });
         transport.serve(KNOCK, (knock, _) -> answer(knock));
     }
 
@@ -98,6 +105,11 @@ final class Discovery {
             if (reply == null) {
                 return Optional.of("no cluster was found, and founding one takes every seed, but " + seed
                         + " does not answer. Is it running, with the same secret?");
+            }
+            if (!reply.getFoundingMark().isEmpty()) {
+                return Optional.of(("%s was a seed of a cluster that has other storage nodes, so this node waits for one of them"
+                                + " to call. To found a new cluster instead, delete %s there")
+                        .formatted(seed, reply.getFoundingMark()));
             }
             if (!reply.getSeedsList().equals(seedNames())) {
                 return Optional.of(
@@ -135,6 +147,8 @@ final class Discovery {
                 .setNode(self.id().toString())
                 .setHasCluster(hasCluster)
                 .addAllSeeds(seedNames())
+                .setFoundingMark(
+                        mark.flatMap(FoundingMark::ifPresent).map(Path::toString).orElse(""))
                 .build();
     }
 

@@ -22,6 +22,7 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Membership implements AutoCloseable {
      * @param foundingNodes the storage nodes that a new cluster waits for, if the operator said
      * @param shards how many shards a new cluster gets, if the operator said
      * @param lostAfter how long a member may be silent before its replicas are made again elsewhere
+     * @param foundingMark a file outside the data folder, in which a seed notes that it must found no other cluster
      */
     public record Settings(
             Role role,
@@ -56,7 +58,18 @@ public final class Membership implements AutoCloseable {
             List<Address> seeds,
             Optional<Integer> foundingNodes,
             Optional<Integer> shards,
-            Duration lostAfter) {}
+            Duration lostAfter,
+            Optional<Path> foundingMark) {
+        public Settings(
+                Role role,
+                String rack,
+                List<Address> seeds,
+                Optional<Integer> foundingNodes,
+                Optional<Integer> shards,
+                Duration lostAfter) {
+            this(role, rack, seeds, foundingNodes, shards, lostAfter, Optional.empty());
+        }
+    }
 
     private final Transport transport;
     private final MapCache maps;

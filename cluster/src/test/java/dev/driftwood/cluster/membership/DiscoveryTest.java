@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,12 +91,43 @@ class DiscoveryTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Seeds that are all empty found a second cluster", with = "a second cluster was founded")
     void seedsThatAreAllEmptiedWaitForAMemberWithTheSettingsThatTheyHad() throws IOException {
-        List<Node> old = new ArrayList<>(found());
-        old.add(start(4, 3, 1, 2, 3));
-        awaitMaps(old);
+        List<Node> old = foundWithAFourthMember();
         old.forEach(Node::close);
+        Files.delete(markOf(1));
+        List<Node> empty = List.of(start(1, 3, 1, 2, 3), start(2, 3, 1, 2, 3), start(3, 3, 1, 2, 3));
+
+        await().atMost(PATIENCE).until(() -> {
+            searchTwice(empty);
+            assertThat(empty).noneMatch(node -> node.map().isFounded());
+            return empty.getFirst().discovery.search().orElseThrow().contains("delete " + markOf(2));
+        });
+
+        start(old.getLast().disk, 4, 3, 1, 2, 3);
+        awaitMaps(empty);
+        assertThat(empty)
+                .extracting(node -> node.map().cluster())
+                .containsOnly(old.getFirst().map().cluster());
+    }
+
+    @Test
+    void seedsThatWereTheWholeClusterStartAfreshOnceTheyAreAllEmptied() throws IOException {
+        List<Node> old = found();
+        old.forEach(Node::close);
+
+        assertThat(found().getFirst().map().cluster())
+                .isNotEqualTo(old.getFirst().map().cluster());
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Seeds whose machines are all replaced found a second cluster",
+            with = "a second cluster was founded")
+    void seedsThatKeepNothingButTheirSettingsWaitForAMember() throws IOException {
+        foundWithAFourthMember().forEach(Node::close);
+        for (int host = 1; host <= 3; host++) {
+            Files.delete(markOf(host));
+        }
         List<Node> empty = List.of(start(1, 3, 1, 2, 3), start(2, 3, 1, 2, 3), start(3, 3, 1, 2, 3));
 
         Deadline patience = Deadline.after(PATIENCE);
@@ -146,6 +178,18 @@ class DiscoveryTest {
         return nodes;
     }
 
+    private List<Node> foundWithAFourthMember() throws IOException {
+        List<Node> nodes =
+                List.of(start(1, 4, 1, 2, 3), start(2, 4, 1, 2, 3), start(3, 4, 1, 2, 3), start(4, 4, 1, 2, 3));
+        awaitMaps(nodes);
+        await().atMost(PATIENCE).until(() -> IntStream.of(1, 2, 3).allMatch(host -> Files.exists(markOf(host))));
+        return nodes;
+    }
+
+    private Path markOf(int host) {
+        return dir.resolve("s" + host + ".founded");
+    }
+
     private static void awaitMaps(List<Node> nodes) {
         await().atMost(PATIENCE).until(() -> {
             nodes.stream().filter(node -> !node.map().isFounded()).forEach(node -> node.discovery.search());
@@ -167,7 +211,7 @@ class DiscoveryTest {
         List<Address> seeds = List.of(seedHosts).stream().map(this::address).toList();
         var self = new Member(new NodeId("s" + host, disk.hashCode()), Role.STORAGE, "r" + host, address(host));
         var settings = new Membership.Settings(
-                self.role(), self.rack(), seeds, Optional.of(foundingNodes), Optional.empty(), PATIENCE);
+                self.role(), self.rack(), seeds, Optional.of(foundingNodes), Optional.empty(), PATIENCE, Optional.of(markOf(host)));
         var maps = new MapCache(disk);
         var network =
                 new Transport.Settings(self.address(), self.address(), new Secret("the cluster's own secret"), 1 << 24);

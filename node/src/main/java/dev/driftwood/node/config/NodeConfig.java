@@ -91,7 +91,15 @@ public record NodeConfig(
                 file.required(Setting.SEEDS, Values.listOf(Values::reachable)),
                 file.optional(Setting.FOUNDING_NODES, text -> text.equals("0") ? 0 : Values.count(text)),
                 file.optional(Setting.SHARDS, Values::count),
-                file.valueOr("10m", Setting.LOST_AFTER, Values::duration));
+                file.valueOr("10m", Setting.LOST_AFTER, Values::duration),
+                Optional.of(foundingMark(file, name)));
+    }
+
+    /** It is beside the settings, except under systemd, which keeps those read-only. */
+    private static Path foundingMark(ConfigFile file, String name) {
+        String provided = System.getenv("CACHE_DIRECTORY");
+        Path folder = provided != null ? Path.of(provided.split(":", -1)[0]) : file.resolve(".");
+        return folder.resolve(name + ".founded");
     }
 
     private static StoreSettings store(ConfigFile file, Path dataDir, MemoryPlan memory) throws BadConfiguration {
