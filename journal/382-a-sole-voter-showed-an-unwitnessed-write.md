@@ -1,25 +1,25 @@
-# A sole voter showed a reader a write before it was witnessed
+# A sole voter acted on an entry before it was witnessed
 
 ## How it showed
 
-It was found by reading [entry 151](151-a-recent-copy-passed-across-a-reboot.md), and then shown in a test. With its witness down, a shard's only voter left a write in doubt but returned it to a reader.
-A restore of that disk could have taken it back unnoticed.
+It was found by reading [entry 151](151-a-recent-copy-passed-across-a-reboot.md), and then shown in tests. With its witness down, a shard's only voter left a write in doubt but returned it to a reader.
+Once queries waited, the entry was still in its state and in a newcomer's, where it could start an invocation. A restore of that disk could have taken it back unnoticed.
 
 ## Cause
 
-A sole voter commits and applies an entry as soon as it has synced it. Only the writer's reply waited for the witnesses.
+A sole voter commits and applies an entry as soon as it has synced it. Only the writer's reply, and later each query, waited for the witnesses.
 
 ## Fix
 
-After a query has read the state of a group with one voter, it waits until a round has told of all that is committed. It waits after the read, since an entry may be applied between the
-barrier and the read. A newcomer cannot know this, and leaves the query to the voter.
-
-Code that reads its own node's replica directly, or is told of each applied entry, still does not wait. No fix or test was tried for that.
+The wait has moved to the one place that they all depend on: a sole voter applies an entry only once a round has told of it (`SoleVoter`). It tells a newcomer of no commit beyond what it has applied.
+The waits of writers and queries are gone. A replica that closes meanwhile applies the entry when it is next opened.
 
 ## Test
 
-`RebootsTest.aSoleVoterShowsNoReaderAWriteThatItsWitnessesHaveNotHeardOf` was seen to fail without the fix.
+`RebootsTest.neitherASoleVoterNorItsNewcomerAppliesAnEntryThatItsWitnessesHaveNotHeardOf` was seen to fail without the wait, and when the newcomer's read barrier does not wait.
+The limit on the commit that an append tells of has no test, since Ratis repeats the earlier append in that history.
+`aSoleVoterShowsNoReaderAWriteThatItsWitnessesHaveNotHeardOf` still passes.
 
 ## Cost
 
-A read at a sole voter can wait for a round, and fails while a write cannot be witnessed. It was not measured. Groups with more voters are not affected.
+A write waits for the same round as before. After a restart, a sole voter replays its log only once it has been cleared. Neither was measured.

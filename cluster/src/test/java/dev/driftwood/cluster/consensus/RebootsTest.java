@@ -9,7 +9,12 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.wire.Testify;
+import dev.driftwood.cluster.consensus.wire.Witnessed;
 import dev.driftwood.cluster.identity.BootFile;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RebootsTest {
     /** Long enough to be cleared and to win an election, for a replica that was going to. */
     private static final Duration LIMBO = Duration.ofSeconds(4);
+
+    private static final Rpc<Testify, Witnessed> TESTIFY =
+            Rpc.of("witness.testify", Lane.CONSENSUS, Testify.parser(), Witnessed.parser());
 
     @TempDir
     Path folder;
@@ -86,6 +94,35 @@ class RebootsTest {
             assertThat(answerOf(voter)).doesNotContain("second");
             witness.start();
             assertThat(voter.items()).contains("first");
+        }
+    }
+
+    @Test
+    void neitherASoleVoterNorItsNewcomerAppliesAnEntryThatItsWitnessesHaveNotHeardOf() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            Node voter = cluster.node(0);
+            Node newcomer = cluster.startAnother();
+            newcomer.holdsItsFiles = false;
+            cluster.want(voter, newcomer);
+            cluster.runUntil(() -> voter.witnesses().contains(newcomer.id())
+                    && newcomer.replica()
+                            .filter(replica -> replica.context().roster().names(newcomer.id()))
+                            .isPresent());
+            voter.save("first");
+            cluster.runUntil(() -> newcomer.localItems().contains("first"));
+            newcomer.tap(TESTIFY, (_, _, _) -> {
+                throw new CallFailed.Refused("this witness is deaf");
+            });
+
+            assertThatCode(() -> voter.append("second", LIMBO)).isInstanceOf(GroupFailure.class);
+
+            assertThat(answerOf(newcomer)).doesNotContain("second");
+            assertThat(voter.localItems()).containsOnly("first");
+            assertThat(newcomer.localItems()).containsOnly("first");
+            cluster.close();
+            newcomer.start();
+            voter.start().save("third");
+            assertThat(voter.items()).contains("first", "third");
         }
     }
 
@@ -229,12 +266,12 @@ class RebootsTest {
         }
     }
 
-    private static void restore(Node node, Path copy) throws IOException {
+    static void restore(Node node, Path copy) throws IOException {
         FileTree.delete(node.folder);
         copy(copy, node.folder);
     }
 
-    private static void assertStaysSilent(Node node) {
+    static void assertStaysSilent(Node node) {
         await("the disk stays silent")
                 .atMost(TestCluster.PATIENCE)
                 .during(LIMBO)

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.FileTree;
@@ -103,8 +104,10 @@ class WitnessLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A backup of a cluster of one is not caught with its old settings", with = "what was saved")
-    void aBackupFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds() throws Exception {
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void anImageFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds() throws Exception {
         try (var cluster = new TestCluster(folder, 1)) {
             cluster.settle();
             Node first = cluster.node(0);
@@ -119,6 +122,29 @@ class WitnessLimitsTest {
             restore(first, disk);
 
             assertThat(first.start().items()).as("what was saved").contains("second");
+        }
+    }
+
+    /** With three nodes, the restored two may have saved a write of which the third has heard nothing. */
+    @Test
+    @ExpectedToFail(issue = "Restoring two holders of a shard stops it until it is revived", with = "a majority serves")
+    void aShardServesAfterTwoOfItsHoldersWereRestoredIfNothingWasWrittenSince() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            List<Node> restored = List.of(cluster.node(1), cluster.node(2));
+            cluster.node(0).save("first");
+            for (Node node : restored) {
+                node.stop();
+                copy(node.folder, folder.resolve("copy-" + node.id()));
+                cluster.runUntil(node.start().groups()::isReady);
+            }
+            restored.forEach(Node::stop);
+            for (Node node : restored) {
+                restore(node, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+
+            assertServes(cluster.node(0));
         }
     }
 
@@ -137,8 +163,13 @@ class WitnessLimitsTest {
         }
     }
 
-    private static void restore(Node node, Path copy) throws IOException {
+    /** As from an image of the file system, in which the ledger is still the same file. */
+    private void restore(Node node, Path copy) throws IOException {
+        Path ledger = Path.of("members", node.id().toString(), "ledger");
+        Path kept = Files.move(node.folder.resolve(ledger), folder.resolve("ledger"));
         FileTree.delete(node.folder);
         copy(copy, node.folder);
+        Files.move(kept, node.folder.resolve(ledger), REPLACE_EXISTING);
+        Files.write(node.folder.resolve(ledger), Files.readAllBytes(copy.resolve(ledger)));
     }
 }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -54,6 +55,9 @@ final class Applier extends BaseStateMachine {
 
     private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
 
+    /** Ratis may begin to apply before its constructor has returned. */
+    private final CompletableFuture<SoleVoter> soleVoter = new CompletableFuture<>();
+
     private volatile @Nullable SnapshotInfo flushed;
     private volatile boolean closing;
     private volatile boolean logIsOutOfRoom;
@@ -61,6 +65,9 @@ final class Applier extends BaseStateMachine {
 
     /** Only the applying thread writes this. */
     private volatile long appliedBytes;
+
+    /** Only the applying thread uses this. */
+    private boolean hasGivenUp;
 
     /** Ratis would read as many bytes as the file once had, and would never send a snapshot again if it had shrunk. */
     private static final class Empty extends FileInfo {
@@ -111,6 +118,10 @@ final class Applier extends BaseStateMachine {
         }
     }
 
+    void begin(SoleVoter gate) {
+        soleVoter.complete(gate);
+    }
+
     void flushedUpTo(Applied applied) {
         flushed = new SingleFileSnapshotInfo(tokenFile, applied.getTerm(), applied.getIndex());
     }
@@ -130,6 +141,7 @@ final class Applier extends BaseStateMachine {
     /** From now on, failures of the log are part of closing it. */
     void expectClosing() {
         closing = true;
+        soleVoter.cancel(false);
     }
 
     boolean awaitApplied(long index, Deadline deadline) {
@@ -231,13 +243,26 @@ final class Applier extends BaseStateMachine {
         void make() throws InvalidProtocolBufferException;
     }
 
+    /** If the replica closes first, this entry and all later ones are applied when it is next opened. */
+    private boolean awaitCounts(long index) {
+        try {
+            SoleVoter gate = soleVoter.join();
+            while (!hasGivenUp && !gate.awaitCounts(index)) {
+                hasGivenUp = closing || !gate.isRunning();
+            }
+        } catch (CancellationException _) {
+            hasGivenUp = true;
+        }
+        return !hasGivenUp;
+    }
+
     /**
      * After damage or a refused write the state stands still, so nothing is answered from it, while Ratis is let run on. An exception here
      * would leave it unable to close.
      */
     private void apply(LogEntryProto entry, Change change) {
         try {
-            if (!state.isDamaged() && !state.isOutOfRoom()) {
+            if (!state.isDamaged() && !state.isOutOfRoom() && awaitCounts(entry.getIndex())) {
                 change.make();
                 forks.compare();
             }

@@ -81,6 +81,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         // Without a previous entry Ratis overshoots by one, onto an entry that the follower has not been shown to
         // share.
         long committed = Math.min(request.getLeaderCommit(), reach);
+        if (SoleVoter.isAlone(host.self(), follower.division(), state)) {
+            committed = Math.min(committed, state.applied().getIndex());
+        }
         boolean canWait = request.getEntriesCount() > 0 && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 

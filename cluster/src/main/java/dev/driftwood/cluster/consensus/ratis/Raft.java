@@ -54,6 +54,7 @@ public final class Raft implements AutoCloseable {
     private final RaftServer.Division division;
     private final DivisionInfo info;
     private final Standing standing;
+    private final SoleVoter soleVoter;
     private final Configurations configurations;
     private final Inbound inbound;
     private final Leadership leadership;
@@ -111,7 +112,9 @@ public final class Raft implements AutoCloseable {
         configurations = new Configurations(division, state);
         inbound = new Inbound(host, division, segments, standing, configurations);
         leadership = new Leadership(folder.group(), division, applier, followers);
+        soleVoter = new SoleVoter(host.self(), division, state, standing);
         outbound.speakFor(standing);
+        applier.begin(soleVoter);
     }
 
     public Leadership leadership() {
@@ -137,18 +140,9 @@ public final class Raft implements AutoCloseable {
         return Math.max(term(), standing.lastDoubtfulTerm());
     }
 
-    /** Whether all that it has committed may count, which a sole voter has no peer's reply to wait for. */
-    public boolean awaitCommitsWitnessed(long term) {
-        return standing.awaitWitnessed(
-                standing.acknowledge(term, division.getRaftLog().getLastCommittedIndex()));
-    }
-
-    /** Whether it leads, and its witnesses have heard of all that it has committed. */
-    public boolean awaitCommitsTold(Deadline deadline) {
-        return leadership
-                .commitAsLeader()
-                .filter(commit -> standing.awaitTold(commit.term(), commit.index(), deadline))
-                .isPresent();
+    /** Whether others may be told that this entry is committed. See {@link SoleVoter}. */
+    public boolean awaitCounts(LogPosition committed, Deadline deadline) {
+        return !soleVoter.isAlone() || awaitApplied(committed.index(), deadline);
     }
 
     public Optional<NodeId> leader() {
@@ -170,8 +164,8 @@ public final class Raft implements AutoCloseable {
 
     /** The same with its voters, if it can speak for all that it ever promised. */
     public Progress progressAsPeer() {
-        Progress.Builder progress = progress().toBuilder();
-        if (hasCaughtUp()) {
+        Progress.Builder progress = progress().toBuilder().setIsCatchingUp(!hasCaughtUp());
+        if (!progress.getIsCatchingUp()) {
             electorates().stream()
                     .flatMap(Set::stream)
                     .distinct()

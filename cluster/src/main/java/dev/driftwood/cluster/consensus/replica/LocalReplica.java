@@ -171,11 +171,6 @@ public final class LocalReplica implements Replica {
         return barrier.pass(deadline);
     }
 
-    /** Whether what has been read here may be shown. A sole voter applies an entry before its witnesses hear of it. */
-    public boolean mayShowWhatWasRead(Deadline deadline) {
-        return state.context().roster().voters().size() != 1 || raft.awaitCommitsTold(deadline);
-    }
-
     boolean handOver(NodeId successor) {
         return proposer.betweenEntries(() -> raft.leadership().handOver(successor));
     }
@@ -220,23 +215,11 @@ public final class LocalReplica implements Replica {
                     new NotApplied("the leader of " + group() + " cannot reach its witnesses"));
         }
         long start = System.nanoTime();
-        long term = raft.term();
-        CompletableFuture<List<Reply>> committed = raft.leadership().commit(batch);
-        if (state.context().roster().voters().size() == 1) {
-            committed = committed.thenComposeAsync(results -> onceWitnessed(term, results), Thread::startVirtualThread);
-        }
-        return committed.thenApply(results -> {
+        return raft.leadership().commit(batch).thenApply(results -> {
             commits.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
             batches.record(batch.getCommandsCount());
             return results;
         });
-    }
-
-    private CompletableFuture<List<Reply>> onceWitnessed(long term, List<Reply> results) {
-        return raft.awaitCommitsWitnessed(term)
-                ? CompletableFuture.completedFuture(results)
-                : CompletableFuture.failedFuture(
-                        new OutcomeUnknown("the leader of " + group() + " cannot reach its witnesses"));
     }
 
     private void tell(Consumer<Replica> listener) {

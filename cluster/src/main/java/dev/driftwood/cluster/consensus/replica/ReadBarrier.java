@@ -69,7 +69,9 @@ final class ReadBarrier {
     /** Answers a follower. */
     Barrier grant(NodeId follower, BarrierRequest request) throws CallFailed.Refused {
         raft.leadership().hurry(follower);
-        return confirmedCommit(Map.of(follower, request.getTerm()), Deadline.after(ROUND_TIMEOUT))
+        Deadline deadline = Deadline.after(ROUND_TIMEOUT);
+        return confirmedCommit(Map.of(follower, request.getTerm()), deadline)
+                .filter(commit -> raft.awaitCounts(commit, deadline))
                 .map(commit -> Barrier.newBuilder()
                         .setTerm(commit.term())
                         .setIndex(commit.index())

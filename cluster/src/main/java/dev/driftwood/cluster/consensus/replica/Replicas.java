@@ -277,6 +277,7 @@ public final class Replicas implements AutoCloseable {
             replica.folder()
                     .remove(last.toBuilder()
                             .clearVoters()
+                            .clearIsCatchingUp()
                             .setCommitted(proof.getIndex())
                             .setLastIndex(Math.max(last.getLastIndex(), proof.getIndex()))
                             .build());

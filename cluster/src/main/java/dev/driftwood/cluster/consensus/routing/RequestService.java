@@ -120,9 +120,6 @@ public record RequestService(ReplicaHost host, Replicas replicas) {
             // answered.
             ByteString answer =
                     replica.read(machine.id(), (state, context) -> machine.query(query.getBody(), state, context));
-            if (!replica.mayShowWhatWasRead(deadline)) {
-                throw new Refused(host.self().name() + " cannot confirm that what it read is witnessed");
-            }
             return replica.lineage()
                     .redirect(query)
                     .orElseGet(() -> Reply.newBuilder().setResult(answer).build());

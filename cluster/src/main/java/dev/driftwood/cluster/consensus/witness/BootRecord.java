@@ -39,6 +39,18 @@ final class BootRecord {
                 : Optional.empty();
     }
 
+    /** The ledger, with a note if its file is a copy of which this machine cannot say whether it is current. */
+    Ledger notingCopy(Ledger found) {
+        boolean isCopy = found.getCounter() > 0
+                && lastRound(found).isEmpty()
+                && node.isCopy(ProgressReporter.LEDGER_FILE, found.getBirthmark());
+        return isCopy
+                ? found.toBuilder().clearBirthmark().setCopies(found.getCopies() + 1).build()
+                : found.toBuilder()
+                        .setBirthmark(node.birthmarkOf(ProgressReporter.LEDGER_FILE))
+                        .build();
+    }
+
     /** Whether the ledger, or a record that this node keeps as a witness, has gone back in time. */
     synchronized boolean isAheadOf(Ledger ledger, ToLongFunction<String> writesOf) {
         return lastRound(ledger)

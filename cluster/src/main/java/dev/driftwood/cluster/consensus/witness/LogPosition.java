@@ -15,6 +15,10 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
         return replica.getHeldTerm() == 0 ? NONE : new LogPosition(replica.getHeldTerm(), replica.getHeldIndex());
     }
 
+    Progress asHeldBy(Progress replica) {
+        return replica.toBuilder().setHeldTerm(term).setHeldIndex(index).build();
+    }
+
     public LogPosition orLater(LogPosition other) {
         return isBefore(other) ? other : this;
     }

@@ -189,6 +189,24 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     }
 
     @Override
+    public long birthmarkOf(String file) {
+        return birthmark(file).value();
+    }
+
+    @Override
+    public boolean isCopy(String file, long birthmark) {
+        return !birthmark(file).fits(birthmark);
+    }
+
+    private Birthmark birthmark(String file) {
+        try {
+            return Birthmark.of(identity.stateDir().resolve(file));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
     public Optional<byte[]> read(String file) {
         return Files.exists(identity.stateDir().resolve(file)) ? register(file).value() : Optional.empty();
     }

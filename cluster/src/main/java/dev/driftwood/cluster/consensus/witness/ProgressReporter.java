@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ final class ProgressReporter {
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BUSY_INTERVAL = Duration.ofMillis(200);
     private static final Duration OVERDUE_AFTER = Duration.ofMillis(100);
+    private static final int MOST_STAMPS = 64;
 
     /** While its rounds are on time, a disk never has less than this left of its lease. */
     private static final Duration USUAL_LEASE_LEFT =
@@ -51,6 +53,8 @@ final class ProgressReporter {
     private final RoundSender sender;
     private final Deque<Round> unconfirmed = new ArrayDeque<>();
     private final Map<Integer, Promise> promises = new TreeMap<>();
+    private final NavigableMap<Long, Long> stamps = new TreeMap<>();
+    private final Ledger found;
 
     /** The fields that are the same in every testimony of this process. */
     private final Testimony template;
@@ -98,6 +102,7 @@ final class ProgressReporter {
         this.goneForGood = goneForGood;
         this.isNeeded = isNeeded;
         this.sender = new RoundSender(node, peers, this::onReply);
+        found = saved;
         syncedCounter = saved.getCounter();
         generation = saved.getGeneration();
         configuration = WitnessConfiguration.decode(saved);
@@ -122,7 +127,7 @@ final class ProgressReporter {
     /** Call it before any round. Two copies of a disk get different generations, and both are later than their own last. */
     void beginGeneration(Runnable onSynced) {
         long next = (((generation >> Integer.SIZE) + 1) << Integer.SIZE) | Integer.toUnsignedLong(node.randomInt());
-        syncLedger(ledger(next, syncedCounter).toByteArray(), () -> {
+        syncLedger(ledger(next, syncedCounter), () -> {
             generation = next;
             onSynced.run();
         });
@@ -206,8 +211,16 @@ final class ProgressReporter {
         scheduleLedgerRound();
     }
 
-    private synchronized Ledger ledger(long ofGeneration, long counter) {
-        return configuration.encode(ofGeneration, counter);
+    private synchronized byte[] ledger(long ofGeneration, long counter) {
+        return marked(configuration.encode(ofGeneration, counter), found.getBirthmark());
+    }
+
+    private byte[] marked(Ledger ledger, long birthmark) {
+        return ledger.toBuilder()
+                .setBirthmark(birthmark)
+                .setCopies(found.getCopies())
+                .build()
+                .toByteArray();
     }
 
     /** A round that only carries promises needs no write here, since each promise is on the disk already. */
@@ -273,7 +286,8 @@ final class ProgressReporter {
         }
         forgetGroupsThatHaveLeft(node.replicas());
         long counter = syncedCounter + 1;
-        syncLedger(round.configuration().encode(generation, counter).toByteArray(), () -> {
+        Ledger ledger = round.configuration().encode(generation, counter);
+        syncLedger(marked(ledger, node.birthmarkOf(LEDGER_FILE)), () -> {
             syncedCounter = counter;
             announce(round);
         });
@@ -332,8 +346,13 @@ final class ProgressReporter {
     /** Any promise that is made after this needs the next round. */
     private synchronized Testimony testify(Round round) {
         lastRound = round.number();
+        if (stamps.size() < MOST_STAMPS) {
+            stamps.put(lastRound, node.nanoTime());
+        }
         Testimony.Builder testimony = template.toBuilder()
                 .setRound(lastRound)
+                .setConfirmedRound(confirmedRound)
+                .putAllStamps(stamps)
                 .setGeneration(generation)
                 .setCounter(syncedCounter)
                 .setIsComplete(syncedCounter > template.getStartedFrom());
@@ -406,6 +425,7 @@ final class ProgressReporter {
                 syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());
                 unconfirmed.removeIf(each -> each.number() <= round.number());
                 confirmedRound = round.number();
+                stamps.headMap(confirmedRound, true).clear();
                 CompletableFuture<Void> waiting = nextConfirmation;
                 nextConfirmation = new CompletableFuture<>();
                 waiting.complete(null);
@@ -437,7 +457,8 @@ final class ProgressReporter {
     private synchronized void finish(NodeId witness, WitnessLink.Route route, long round, Optional<Witnessed> answer) {
         boolean wasAnswering = isAnswering(witness);
         route.finish(answer.isPresent(), node.nanoTime());
-        if (answer.isPresent()) {
+        // A witness that had heard of a later round could not compare this one with it.
+        if (answer.isPresent() && answer.get().getRound() <= round) {
             sender.link(witness).noteConfirmation(round, node.nanoTime());
             sender.link(witness).isStarved = answer.get().getStarved();
             extendLease();

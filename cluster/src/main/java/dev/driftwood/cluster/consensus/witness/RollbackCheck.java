@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.consensus.wire.Ledger;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,13 +37,14 @@ import java.util.stream.Stream;
  * to fear from its own memory if it supports no candidate whose log is shorter than theirs, and keeps out of their terms.
  * If the voters changed meanwhile, one of their logs says so, and the voters that it names must answer too.
  *
- * <p>Witnesses that the map has declared lost may only be cut off. So a disk does without them only if it hears from all
- * of its peers instead, and takes the same care of their logs and terms. A peer is excused only if its disk is known to be gone.
+ * <p>Witnesses that the map has declared lost may only be cut off, and those whose disks are copies may have forgotten. So
+ * a disk does without them only if it hears from all of its peers instead, and takes the same care of their logs and terms. A peer is excused only if its disk is known to be gone.
  *
  * <p>A disk that names no witnesses may be a copy from before it chose any, and one whose witnesses are lost may be a copy
  * from before it chose others. Both also ask the witnesses that they would choose now. The map that those are chosen from
  * must be as new as the answerers' maps, since the disk's own is as old as the disk. If that map has nobody
- * else in it, the disk may be from before the cluster grew, and every seed must answer.
+ * else in it, the disk may be from before the cluster grew, and every seed must answer. If it has no seeds either, and
+ * is seen to be a copy, nobody can clear it but a member who calls, or an operator.
  */
 final class RollbackCheck {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -70,11 +73,8 @@ final class RollbackCheck {
         static final Floor NONE = new Floor(LogPosition.NONE, -1);
 
         Progress asPromise(int group) {
-            return Promises.none(group).toBuilder()
-                    .setHeldTerm(log.term())
-                    .setHeldIndex(log.index())
-                    .setDoubtfulTerm(term)
-                    .build();
+            return log.asHeldBy(
+                    Promises.none(group).toBuilder().setDoubtfulTerm(term).build());
         }
 
         Floor orHigher(Floor other) {
@@ -90,7 +90,9 @@ final class RollbackCheck {
     /** These replicas have gone on since, so what was found says nothing about what others remember of them. */
     private final Map<Integer, Floor> clearedByPeers = new ConcurrentHashMap<>();
 
+    private final Map<Integer, LogPosition> remembered = new ConcurrentHashMap<>();
     private final long generation;
+    private final boolean isCopy;
     private final boolean mayBeClearedByPeers;
     private final Set<NodeId> replaced = ConcurrentHashMap.newKeySet();
     private volatile Set<NodeId> goneForGood = Set.of();
@@ -99,17 +101,12 @@ final class RollbackCheck {
     private volatile boolean showsGeneration;
 
     /** The counter, witnesses and replicas are as they were found on the disk. */
-    RollbackCheck(
-            WitnessEnvironment node,
-            long counter,
-            long generation,
-            WitnessQuorum named,
-            List<Progress> replicas,
-            boolean isKnownOld) {
+    RollbackCheck(WitnessEnvironment node, Ledger ledger, List<Progress> replicas, boolean isKnownOld) {
         this.node = node;
-        this.counter = counter;
-        this.named = named;
-        this.generation = generation;
+        this.counter = ledger.getCounter();
+        this.named = WitnessQuorum.decode(ledger.getCurrent());
+        this.generation = ledger.getGeneration();
+        this.isCopy = ledger.getBirthmark() == 0;
         this.mayBeClearedByPeers = !isKnownOld && !named.isEmpty();
         replicas.forEach(replica -> found.put(replica.getGroup(), replica));
     }
@@ -142,6 +139,11 @@ final class RollbackCheck {
         }
     }
 
+    /** For each group, the furthest entry that any answer so far says that this disk has held. */
+    Map<Integer, LogPosition> remembered() {
+        return Map.copyOf(remembered);
+    }
+
     private Stream<NodeId> peersIn(ClusterMap map) {
         return map.groupsOn(node.self()).stream()
                 .flatMap(group -> group.hosts().stream())
@@ -154,8 +156,9 @@ final class RollbackCheck {
     }
 
     /** The peers whose answers are still needed because too many witnesses have to be excused. */
-    private List<NodeId> silentPeers(Set<NodeId> answered, List<WitnessQuorum> quorums, ClusterMap map) {
-        return excusesNobody(answered, quorums)
+    private List<NodeId> silentPeers(Collection<Recollection> answers, List<WitnessQuorum> quorums, ClusterMap map) {
+        Set<NodeId> answered = answerers(answers, answer -> !answer.getIsUnsureOfOwn());
+        return excusesNobody(answers, quorums)
                 ? List.of()
                 : peersIn(map)
                         .filter(peer -> !answered.contains(peer))
@@ -164,7 +167,8 @@ final class RollbackCheck {
                         .toList();
     }
 
-    private static boolean excusesNobody(Set<NodeId> answered, List<WitnessQuorum> quorums) {
+    private boolean excusesNobody(Collection<Recollection> answers, List<WitnessQuorum> quorums) {
+        Set<NodeId> answered = originals(answers);
         return quorums.stream().allMatch(quorum -> quorum.meetsEveryWriteQuorum(answered));
     }
 
@@ -215,6 +219,9 @@ final class RollbackCheck {
                 return new Old("its disk is an old copy. " + answer.getKey() + " remembers " + loss.get());
             }
         }
+        answers.values().stream()
+                .flatMap(answer -> answer.getPromisedList().stream())
+                .forEach(each -> remembered.merge(each.getGroup(), LogPosition.heldBy(each), LogPosition::orLater));
         boolean suffices = suffice(answers, quorums, map);
         List<Progress> clearable = found.values().stream()
                 .filter(own -> mayBeClearedByPeers && haveAllVotersAnswered(own, answers.values()))
@@ -226,7 +233,7 @@ final class RollbackCheck {
         if (suffices) {
             var promised = new ArrayList<Progress>();
             answers.values().forEach(answer -> promised.addAll(answer.getPromisedList()));
-            if (!excusesNobody(answerers(answers.values()), quorums)) {
+            if (!excusesNobody(answers.values(), quorums)) {
                 found.keySet()
                         .forEach(group ->
                                 promised.add(floorOf(group, answers.values()).asPromise(group)));
@@ -238,7 +245,10 @@ final class RollbackCheck {
         quorums.forEach(quorum -> silent.addAll(quorum.members()));
         silent.removeAll(answerers(answers.values()));
         silent.addAll(silentSeeds(answers, quorums));
-        silent.addAll(silentPeers(answerers(answers.values()), quorums, map));
+        silent.addAll(silentPeers(answers.values(), quorums, map));
+        if (isCopy && answers.isEmpty() && silent.isEmpty()) {
+            silent.add(node.self());
+        }
         clearable.forEach(own -> clearedByPeers.putIfAbsent(own.getGroup(), floorOf(own.getGroup(), answers.values())));
         return new Undecided(List.copyOf(silent), Map.copyOf(clearedByPeers));
     }
@@ -256,15 +266,28 @@ final class RollbackCheck {
         Collection<Recollection> answers = byCalled.values();
         Set<NodeId> answered = answerers(answers);
         boolean knowsSuccessors = answers.stream().allMatch(answer -> answer.getEpoch() <= map.epoch());
-        return quorums.stream().allMatch(quorum -> quorum.isReadQuorum(answered, map))
-                && silentPeers(answered, quorums, map).isEmpty()
+        return quorums.stream().allMatch(quorum -> quorum.isReadQuorum(answered, originals(answers), map))
+                && !(isCopy && answers.isEmpty())
+                && silentPeers(answers, quorums, map).isEmpty()
                 && silentSeeds(byCalled, quorums).isEmpty()
                 && (knowsSuccessors || !named.isDepleted(map))
                 && (replaced.isEmpty() || quorums.stream().anyMatch(quorum -> quorum.count(answered::contains) > 0));
     }
 
     private static Set<NodeId> answerers(Collection<Recollection> answers) {
-        return answers.stream().map(answer -> NodeId.parse(answer.getNode())).collect(Collectors.toSet());
+        return answerers(answers, _ -> true);
+    }
+
+    /** A copy that has been cleared may still lack its last second as a witness, which matters if this disk is one too. */
+    private Set<NodeId> originals(Collection<Recollection> answers) {
+        return answerers(answers, answer -> !answer.getIsFromCopy() || (answer.getIsCleared() && !isCopy));
+    }
+
+    private static Set<NodeId> answerers(Collection<Recollection> answers, Predicate<Recollection> counts) {
+        return answers.stream()
+                .filter(counts)
+                .map(answer -> NodeId.parse(answer.getNode()))
+                .collect(Collectors.toSet());
     }
 
     private void noteIfReplaced(NodeId called, Recollection answer) {
@@ -303,7 +326,7 @@ final class RollbackCheck {
     private static Floor floorOf(int group, Collection<Recollection> answers) {
         return answers.stream()
                 .flatMap(answer -> soundReplica(group, answer).stream())
-                .map(peer -> new Floor(LogPosition.endOf(peer), peer.getTerm()))
+                .map(peer -> new Floor(LogPosition.endOf(peer).orLater(LogPosition.heldBy(peer)), peer.getTerm()))
                 .reduce(Floor.NONE, Floor::orHigher);
     }
 

@@ -58,6 +58,16 @@ public interface WitnessEnvironment {
 
     void writeBootFile(byte[] value);
 
+    /** A number other than 0 that tells this file from its copies, as far as anything can. */
+    default long birthmarkOf(String file) {
+        return 1;
+    }
+
+    /** Whether the file shows that it is a copy of the one that had this birthmark. */
+    default boolean isCopy(String file, long birthmark) {
+        return false;
+    }
+
     /** The value that was last synced under this name. */
     Optional<byte[]> read(String file);
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * copy's witnesses holds that promise, or a counter that the copy lacks, and by 3 one of them is asked. An honest disk is
  * never accused, because it tells others only of what it has already synced. A missing entry accuses nobody, since a later
  * leader may have cut it off, or it may have rotted: that replica only supports no candidate who lacks it.
+ * That takes the witnesses' own disks to be current, so one that is a copy, as its {@link Birthmark} shows, counts for no more than a lost one.
  * None of this depends on which nodes the witnesses are, on the map being fresh, or on any clock.
  *
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
@@ -67,6 +69,10 @@ public final class WitnessProtocol {
 
     private volatile Set<NodeId> goneForGood = Set.of();
     private volatile @Nullable Clearance clearance;
+
+    /** The furthest entries that others remember this disk to have held. Null until they have been asked once. */
+    private volatile @Nullable Map<Integer, LogPosition> remembered;
+
     private volatile @Nullable WitnessWait waitAfterRestart;
     private volatile boolean isTrustedByOperator;
     private volatile boolean isKnownOld;
@@ -80,10 +86,10 @@ public final class WitnessProtocol {
     /** The node can be a witness of others from now on. */
     public WitnessProtocol(WitnessEnvironment node) {
         this.node = node;
-        this.foundLedger = ProgressReporter.readLedger(node);
         this.boot = new BootRecord(node);
+        this.foundLedger = boot.notingCopy(ProgressReporter.readLedger(node));
         this.peers = new PeerProgressCache(node::nanoTime);
-        this.service = new WitnessService(node, peers, boot, foundLedger);
+        this.service = new WitnessService(node, peers, boot, foundLedger, this::replicasAsPeer, this::isCleared);
         this.reporter = new ProgressReporter(node, foundLedger, boot, peers, () -> goneForGood, this::needsWitnesses);
     }
 
@@ -158,10 +164,7 @@ public final class WitnessProtocol {
 
     /** Whether a replica may vote for a candidate, itself included, whose log ends there. */
     public boolean maySupport(GroupId group, LogPosition candidate) {
-        Clearance cleared = clearance;
-        Map<Integer, Floor> floors = cleared != null ? cleared.floors() : clearedByPeers;
-        return !candidate.isBefore(
-                floors.getOrDefault(group.value(), Floor.NONE).log());
+        return !candidate.isBefore(mayHaveHeld(group.value()));
     }
 
     /** The last term in which that group's replica may have voted without knowing it, or -1. */
@@ -221,6 +224,26 @@ public final class WitnessProtocol {
         return service;
     }
 
+    private LogPosition mayHaveHeld(int group) {
+        Clearance cleared = clearance;
+        if (cleared != null) {
+            return cleared.floors().getOrDefault(group, Floor.NONE).log();
+        }
+        return Objects.requireNonNullElse(remembered, Map.<Integer, LogPosition>of())
+                .getOrDefault(group, LogPosition.NONE)
+                .orLater(clearedByPeers.getOrDefault(group, Floor.NONE).log());
+    }
+
+    /** A log that has lost entries must not pass for all that its replica acknowledged. */
+    private Optional<List<Progress>> replicasAsPeer() {
+        if (clearance == null && (remembered == null || isKnownOld)) {
+            return Optional.empty();
+        }
+        return Optional.of(node.replicas().stream()
+                .map(replica -> mayHaveHeld(replica.getGroup()).asHeldBy(replica))
+                .toList());
+    }
+
     private boolean isBehindThisMachine(Optional<Testimony> lastRound, List<Progress> found) {
         Map<Integer, Progress> byGroup = found.stream().collect(Collectors.toMap(Progress::getGroup, each -> each));
         return service.isOldCopy()
@@ -230,8 +253,9 @@ public final class WitnessProtocol {
     }
 
     private RollbackCheck checkOf(List<Progress> found) {
-        return new RollbackCheck(
-                node, reporter.counter(), reporter.generation(), reporter.witnesses(), found, isKnownOld);
+        Ledger ledger =
+                foundLedger.toBuilder().setGeneration(reporter.generation()).build();
+        return new RollbackCheck(node, ledger, found, isKnownOld);
     }
 
     /**
@@ -244,6 +268,7 @@ public final class WitnessProtocol {
             return;
         }
         check.ask(goneForGood, verdict -> {
+            remembered = check.remembered();
             switch (verdict) {
                 case RollbackCheck.Old(var evidence) -> node.retire(evidence);
                 case RollbackCheck.Provisional _ -> node.schedule(Duration.ZERO, () -> run(check));

@@ -118,9 +118,13 @@ record WitnessQuorum(SortedMap<NodeId, Address> addresses, Set<NodeId> absent, i
         return isEmpty() || !isWriteQuorum(witness -> !answered.contains(witness), Set.of());
     }
 
-    /** Witnesses that were lost for good must not hold a restart up for ever, so all the others are enough too. */
-    boolean isReadQuorum(Set<NodeId> answered, ClusterMap map) {
-        return meetsEveryWriteQuorum(answered)
+    /**
+     * Witnesses that were lost for good must not hold a restart up for ever, so all the others are enough too.
+     *
+     * @param remember those of the answerers whose records are not from a copy
+     */
+    boolean isReadQuorum(Set<NodeId> answered, Set<NodeId> remember, ClusterMap map) {
+        return meetsEveryWriteQuorum(remember)
                 || count(witness -> answered.contains(witness) || isLost(witness, map)) == size();
     }
 

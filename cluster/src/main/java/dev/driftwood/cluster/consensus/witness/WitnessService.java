@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,24 @@ public final class WitnessService {
     private final WitnessEnvironment node;
     private final PeerProgressCache peers;
     private final BootRecord boot;
+    private final int copies;
+    private final BooleanSupplier isCleared;
+    private final Supplier<Optional<List<Progress>>> ownReplicas;
     private final Map<String, Subject> subjects = new ConcurrentHashMap<>();
     private volatile boolean isOldCopy;
     private volatile boolean wasRestored;
 
-    WitnessService(WitnessEnvironment node, PeerProgressCache peers, BootRecord boot, Ledger ledger) {
+    /** @param ownReplicas empty while this node cannot say how far they had got */
+    WitnessService(
+            WitnessEnvironment node,
+            PeerProgressCache peers,
+            BootRecord boot,
+            Ledger ledger,
+            Supplier<Optional<List<Progress>>> ownReplicas,
+            BooleanSupplier isCleared) {
+        this.isCleared = isCleared;
+        this.copies = ledger.getCopies();
+        this.ownReplicas = ownReplicas;
         this.node = node;
         this.peers = peers;
         this.boot = boot;
@@ -99,6 +114,10 @@ public final class WitnessService {
 
     private Recollection recollection(NodeId asker, RecallRequest request, Testimony witnessed) {
         Recollection seen = peers.of(asker);
+        Optional<List<Progress>> known = ownReplicas.get();
+        List<Progress> own = known.orElse(List.of()).stream()
+                .filter(replica -> request.getGroupsList().contains(replica.getGroup()))
+                .toList();
         return seen.toBuilder()
                 .setCounter(Math.max(seen.getCounter(), witnessed.getCounter()))
                 .setGeneration(witnessed.getGeneration())
@@ -106,20 +125,34 @@ public final class WitnessService {
                 .setNode(node.self().toString())
                 .setEpoch(node.map().epoch())
                 .addAllPromised(witnessed.getReplicasList())
-                .addAllOwn(node.replicas().stream()
-                        .filter(replica -> request.getGroupsList().contains(replica.getGroup()))
-                        .toList())
+                .setIsFromCopy(witnessed.getCopies() != copies)
+                .setIsCleared(isCleared.getAsBoolean())
+                .addAllOwn(own)
+                .setIsUnsureOfOwn(known.isEmpty() || own.stream().anyMatch(Progress::getIsCatchingUp))
                 .build();
     }
 
     /** A disk that was cleared without this witness may have counted past the evidence since, but not from where it started. */
     private static boolean isSuperseded(Testimony told, Testimony known) {
         return known.getGeneration() > told.getGeneration()
-                || (known.getProcess() != told.getProcess() && known.getCounter() > told.getStartedFrom());
+                || (known.getProcess() == told.getProcess()
+                        ? isFromAnotherRun(told, known)
+                        : known.getCounter() > told.getStartedFrom());
+    }
+
+    /**
+     * A machine that is resumed from a snapshot of its memory runs the same process again, and may count past the rounds of
+     * its first run while nobody answers. But it then has had fewer confirmed, or began the same rounds at other instants.
+     */
+    private static boolean isFromAnotherRun(Testimony told, Testimony known) {
+        return (told.getRound() >= known.getRound() && told.getConfirmedRound() < known.getConfirmedRound())
+                || told.getStampsMap().entrySet().stream()
+                        .anyMatch(stamp ->
+                                known.getStampsOrDefault(stamp.getKey(), stamp.getValue()) != stamp.getValue());
     }
 
     /** Testimonies arrive in any order. A group is forgotten only when a disk that has been cleared no longer lists it. */
-    private static Testimony joined(Testimony known, Testimony told) {
+    private Testimony joined(Testimony known, Testimony told) {
         var promises = new TreeMap<Integer, Progress>();
         told.getReplicasList().forEach(promise -> promises.put(promise.getGroup(), promise));
         boolean mayForget = told.getIsComplete() && told.getCounter() > known.getCounter();
@@ -128,11 +161,16 @@ public final class WitnessService {
                 promises.merge(promise.getGroup(), promise, Promises::strongest);
             }
         }
+        Testimony later = known.getProcess() == told.getProcess() && known.getRound() > told.getRound() ? known : told;
         return known.toBuilder()
                 .setCounter(Math.max(known.getCounter(), told.getCounter()))
                 .setGeneration(told.getGeneration())
                 .setProcess(told.getProcess())
-                .setRound(Math.max(told.getRound(), known.getProcess() == told.getProcess() ? known.getRound() : 0))
+                .setRound(later.getRound())
+                .setConfirmedRound(later.getConfirmedRound())
+                .clearStamps()
+                .putAllStamps(later.getStampsMap())
+                .setCopies(told.getIsComplete() ? copies : known.getCopies())
                 .clearReplicas()
                 .addAllReplicas(promises.values())
                 .build();

@@ -16,6 +16,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Members;
 import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,12 +27,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories that the seeded simulator finds too rarely to guard, played to one node whose peers are scripted. */
 class WitnessProtocolTest {
@@ -203,6 +206,96 @@ class WitnessProtocolTest {
     }
 
     @Test
+    void aReplicaThatLacksAnEntryTellsARestartingPeerThatItHeldIt() {
+        startAndChooseWitnesses();
+        NodeId asker = aPeerOtherThan(List.of());
+        node.remembered = List.of(acknowledged(7));
+        node.isReachable = asker::equals;
+        Progress shortened = acknowledged(6).toBuilder()
+                .addAllVoters(List.of(node.self().toString(), asker.toString()))
+                .build();
+
+        WitnessProtocol rebooted = reboot(List.of(shortened));
+        assertThat(recall(rebooted, asker, 0).orElseThrow().getOwnList())
+                .as("it has yet to hear what it promised")
+                .isEmpty();
+        node.runFor(A_WHILE);
+
+        assertThat(recall(rebooted, asker, 0).orElseThrow().getOwnList())
+                .extracting(LogPosition::heldBy)
+                .containsExactly(new LogPosition(1, 7));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7,5", "5,7"})
+    void aReplicaThatItsPeersClearSupportsNobodyWhoLacksWhatItOrTheyOnceHeld(int byPeer, int byItself) {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        Progress own = acknowledged(5).toBuilder()
+                .setLastTerm(1)
+                .addAllVoters(Stream.of(0, 1, 2).map(i -> nodeId(i).toString()).toList())
+                .build();
+        node.peersReplica = own.toBuilder().setHeldIndex(byPeer).build();
+        node.remembered = List.of(acknowledged(byItself));
+        node.isReachable = Set.of(nodeId(1), nodeId(2))::contains;
+
+        WitnessProtocol rebooted = reboot(List.of(own));
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(rebooted.isCleared(GroupId.of(1))).isTrue();
+        assertThat(rebooted.maySupport(GroupId.of(1), new LogPosition(1, 6))).isFalse();
+        assertThat(rebooted.maySupport(GroupId.of(1), new LogPosition(1, 7))).isTrue();
+    }
+
+    @Test
+    void aPeerThatCannotSayHowFarItHadGotDoesNotStandInForLostWitnesses() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        Set<NodeId> gone = Set.of(nodeId(4), nodeId(5));
+        node.isReachable = Predicate.not(gone::contains);
+        node.arePeersUnsure = true;
+
+        WitnessProtocol rebooted = reboot(List.of(acknowledged(5)));
+        rebooted.giveUpOn(gone);
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).isFalse();
+
+        node.arePeersUnsure = false;
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 80})
+    void aWitnessRefusesAMachineThatWasResumedHoweverManyRoundsItHasBegunSince(int writesAfterTheSnapshot) {
+        var resumed = new ScriptedNode();
+        var secondRun = new WitnessProtocol(resumed);
+        secondRun.startWithNewDisk();
+        protocol.startWithNewDisk();
+        resumed.runFor(A_WHILE.plus(BETWEEN_ROUNDS));
+        node.runFor(A_WHILE.plus(BETWEEN_ROUNDS));
+        assertThat(resumed.lastTestimony).as("the snapshot").isEqualTo(node.lastTestimony);
+
+        for (int index = 0; index < writesAfterTheSnapshot; index++) {
+            protocol.promise(acknowledged(index));
+            node.runFor(SYNC);
+        }
+        Testimony ofTheFirstRun = node.lastTestimony;
+        resumed.isReachable = _ -> false;
+        resumed.runFor(A_WHILE.multipliedBy(8));
+        node.isReachable = _ -> false;
+        node.runFor(A_WHILE.multipliedBy(4));
+        Testimony afterAnHonestCut = node.lastTestimony;
+        assertThat(resumed.lastTestimony.getRound()).isGreaterThan(ofTheFirstRun.getRound());
+
+        assertThat(isRefused(ofTheFirstRun.toBuilder())).isFalse();
+        assertThat(isRefused(resumed.lastTestimony.toBuilder())).isTrue();
+        assertThat(isRefused(afterAnHonestCut.toBuilder())).isFalse();
+    }
+
+    @Test
     void aPeerThatWasOnlyDeclaredLostIsStillWaitedFor() {
         node.map = Members.founded(6, 6);
         protocol.startWithNewDisk();
@@ -282,6 +375,29 @@ class WitnessProtocolTest {
         node.runFor(A_WHILE.multipliedBy(2));
 
         assertThat(protocol.isVouchedFor()).isTrue();
+    }
+
+    /** The successor is silent when the change begins, and one round is confirmed before the cut. */
+    @Test
+    void aNewcomerCountsFromTheFirstRoundThatIsConfirmedAfterItJoined() {
+        NodeId successor = replaceAWitness();
+        node.isReachable = Predicate.not(successor::equals);
+        runWhile(() -> !protocol.confirmedWitnesses().isEmpty());
+        runWhile(() -> protocol.confirmedWitnesses().isEmpty());
+
+        node.isReachable = Set.of(successor, nodeId(4))::contains;
+        node.runFor(A_WHILE.multipliedBy(3));
+
+        assertThat(protocol.isVouchedFor()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Two storage nodes that are left alone stop serving", with = "three nodes run")
+    void aNewcomerCountsThoughNoRoundHasBeenConfirmedSinceItJoined() {
+        node.isReachable = Set.of(replaceAWitness(), nodeId(4))::contains;
+        node.runFor(A_WHILE.multipliedBy(3));
+
+        assertThat(protocol.isVouchedFor()).as("three nodes run").isTrue();
     }
 
     @Test
@@ -406,6 +522,30 @@ class WitnessProtocolTest {
         return protocol.confirmedWitnesses();
     }
 
+    private void runWhile(BooleanSupplier condition) {
+        for (int millis = 0; millis < A_WHILE.toMillis() && condition.getAsBoolean(); millis++) {
+            node.runFor(Duration.ofMillis(1));
+        }
+        assertThat(condition.getAsBoolean()).isFalse();
+    }
+
+    /** Gives the shards of one of five witnesses to a new member, and returns that. */
+    private NodeId replaceAWitness() {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        Member successor = Members.storage(6, 6);
+        List<Group> moved = node.map.groupsOn(nodeId(1)).stream()
+                .map(group -> Group.founded(
+                        group.id(),
+                        group.voters().stream()
+                                .map(voter -> voter.equals(nodeId(1)) ? successor.id() : voter)
+                                .toList()))
+                .toList();
+        node.map = node.map.next(List.of(successor), moved);
+        return successor.id();
+    }
+
     private static Progress acknowledged(long index) {
         return Promises.none(1).toBuilder()
                 .setTerm(1)
@@ -421,7 +561,7 @@ class WitnessProtocolTest {
         witness.service()
                 .recall(
                         asker,
-                        RecallRequest.newBuilder().setGeneration(generation).build(),
+                        RecallRequest.newBuilder().addGroups(1).setGeneration(generation).build(),
                         replies::add);
         node.runFor(SYNC.multipliedBy(3));
         return replies.getFirst();
@@ -474,6 +614,9 @@ class WitnessProtocolTest {
         ClusterMap map = Members.founded(60, 6);
         Predicate<NodeId> isReachable = _ -> true;
         Progress peersReplica = Promises.none(1);
+        List<Progress> remembered = List.of();
+        boolean arePeersUnsure;
+        Testimony lastTestimony = Testimony.getDefaultInstance();
         Optional<byte[]> bootFile = Optional.empty();
         final Map<NodeId, Long> lastTold = new HashMap<>();
         Duration syncTime = SYNC;
@@ -533,6 +676,7 @@ class WitnessProtocolTest {
 
         @Override
         public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
+            lastTestimony = request.getTestimony();
             relayed += request.getPassTo().isEmpty() ? 0 : 1;
             Address witness = request.getPassTo().isEmpty() ? to : Address.parse(request.getPassTo());
             if (isReachable.test(memberAt(to))) {
@@ -550,7 +694,7 @@ class WitnessProtocolTest {
                 Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
             generationShown = Math.max(generationShown, request.getGeneration());
             var reply =
-                    Recollection.newBuilder().setNode(memberAt(to).toString()).addOwn(peersReplica);
+                    Recollection.newBuilder().setNode(memberAt(to).toString()).addOwn(peersReplica).addAllPromised(remembered).setIsUnsureOfOwn(arePeersUnsure);
             answer(to, timeout, reply.build(), onReply);
         }
 

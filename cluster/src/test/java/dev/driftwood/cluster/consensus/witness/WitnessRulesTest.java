@@ -39,7 +39,7 @@ class WitnessRulesTest {
             for (int told = 0; told < 1 << size; told++) {
                 for (int asked = 0; asked < 1 << size; asked++) {
                     if (quorum.isWriteQuorum(some(quorum, told)::contains, Set.of())
-                            && quorum.isReadQuorum(some(quorum, asked), map)) {
+                            && quorum.isReadQuorum(some(quorum, asked), some(quorum, asked), map)) {
                         assertThat(told & asked).isNotZero();
                     }
                 }
@@ -52,9 +52,9 @@ class WitnessRulesTest {
         var quorum = WitnessQuorum.of(ids(1, 4), 2, mapWithoutShards(5, 4));
         Set<NodeId> survivor = Set.of(id(1));
 
-        assertThat(quorum.isReadQuorum(survivor, mapWithoutShards(6, 2))).isTrue();
-        assertThat(quorum.isReadQuorum(Set.of(), mapWithoutShards(6, 2))).isFalse();
-        assertThat(quorum.isReadQuorum(survivor, mapWithoutShards(4, 2))).isFalse();
+        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(6, 2))).isTrue();
+        assertThat(quorum.isReadQuorum(Set.of(), Set.of(), mapWithoutShards(6, 2))).isFalse();
+        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(4, 2))).isFalse();
     }
 
     /** Up to two thirds of the nodes are absent while the choice is made. */
@@ -112,7 +112,7 @@ class WitnessRulesTest {
         Set<NodeId> absent = isAbsentForLong ? isDown.getOrDefault(true, Set.of()) : Set.of();
 
         assertThat(up)
-                .allMatch(self -> new WitnessSelector(self, map).without(absent).isReadQuorum(up, map));
+                .allMatch(self -> new WitnessSelector(self, map).without(absent).isReadQuorum(up, up, map));
     }
 
     @Test
