@@ -107,9 +107,10 @@ final class Discovery {
                         + " does not answer. Is it running, with the same secret?");
             }
             if (!reply.getFoundingMark().isEmpty()) {
-                return Optional.of(("%s was a seed of a cluster that has other storage nodes, so this node waits for one of them"
-                                + " to call. To found a new cluster instead, delete %s there")
-                        .formatted(seed, reply.getFoundingMark()));
+                return Optional.of(
+                        ("%s was a seed of a cluster that has other storage nodes, so this node waits for one of them"
+                                        + " to call. To found a new cluster instead, delete %s there")
+                                .formatted(seed, reply.getFoundingMark()));
             }
             if (!reply.getSeedsList().equals(seedNames())) {
                 return Optional.of(
@@ -147,8 +148,9 @@ final class Discovery {
                 .setNode(self.id().toString())
                 .setHasCluster(hasCluster)
                 .addAllSeeds(seedNames())
-                .setFoundingMark(
-                        mark.flatMap(FoundingMark::ifPresent).map(Path::toString).orElse(""))
+                .setFoundingMark(mark.flatMap(FoundingMark::ifPresent)
+                        .map(Path::toString)
+                        .orElse(""))
                 .build();
     }
 

@@ -29,8 +29,9 @@ final class FoundingMark {
     FoundingMark(Path path, List<Address> seeds) {
         this.path = path;
         this.seeds = seeds;
-        this.text = "The seeds " + seeds + " belong to a cluster that has other storage nodes, and found no second one.\n"
-                + "Delete this file on each seed to let them.\n";
+        this.text =
+                "The seeds " + seeds + " belong to a cluster that has other storage nodes, and found no second one.\n"
+                        + "Delete this file on each seed to let them.\n";
     }
 
     /** The file, if it forbids founding. One that cannot be read does. */

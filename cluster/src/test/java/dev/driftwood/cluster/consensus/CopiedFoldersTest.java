@@ -56,7 +56,8 @@ class CopiedFoldersTest {
 
             node.powerOff();
             Path ledger = node.folder.resolve("members/" + node.id() + "/ledger");
-            FileTime ofTheBackup = FileTime.fromMillis(Files.getLastModifiedTime(ledger).toMillis() - 1);
+            FileTime ofTheBackup =
+                    FileTime.fromMillis(Files.getLastModifiedTime(ledger).toMillis() - 1);
             Files.setLastModifiedTime(Files.write(ledger, Files.readAllBytes(ledger)), ofTheBackup);
             assertStaysSilent(node.start());
 

@@ -211,7 +211,13 @@ class DiscoveryTest {
         List<Address> seeds = List.of(seedHosts).stream().map(this::address).toList();
         var self = new Member(new NodeId("s" + host, disk.hashCode()), Role.STORAGE, "r" + host, address(host));
         var settings = new Membership.Settings(
-                self.role(), self.rack(), seeds, Optional.of(foundingNodes), Optional.empty(), PATIENCE, Optional.of(markOf(host)));
+                self.role(),
+                self.rack(),
+                seeds,
+                Optional.of(foundingNodes),
+                Optional.empty(),
+                PATIENCE,
+                Optional.of(markOf(host)));
         var maps = new MapCache(disk);
         var network =
                 new Transport.Settings(self.address(), self.address(), new Secret("the cluster's own secret"), 1 << 24);

@@ -45,7 +45,10 @@ final class BootRecord {
                 && lastRound(found).isEmpty()
                 && node.isCopy(ProgressReporter.LEDGER_FILE, found.getBirthmark());
         return isCopy
-                ? found.toBuilder().clearBirthmark().setCopies(found.getCopies() + 1).build()
+                ? found.toBuilder()
+                        .clearBirthmark()
+                        .setCopies(found.getCopies() + 1)
+                        .build()
                 : found.toBuilder()
                         .setBirthmark(node.birthmarkOf(ProgressReporter.LEDGER_FILE))
                         .build();

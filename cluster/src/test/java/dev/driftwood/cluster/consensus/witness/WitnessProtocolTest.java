@@ -561,7 +561,10 @@ class WitnessProtocolTest {
         witness.service()
                 .recall(
                         asker,
-                        RecallRequest.newBuilder().addGroups(1).setGeneration(generation).build(),
+                        RecallRequest.newBuilder()
+                                .addGroups(1)
+                                .setGeneration(generation)
+                                .build(),
                         replies::add);
         node.runFor(SYNC.multipliedBy(3));
         return replies.getFirst();
@@ -693,8 +696,11 @@ class WitnessProtocolTest {
         public void recall(
                 Address to, RecallRequest request, Duration timeout, Consumer<Optional<Recollection>> onReply) {
             generationShown = Math.max(generationShown, request.getGeneration());
-            var reply =
-                    Recollection.newBuilder().setNode(memberAt(to).toString()).addOwn(peersReplica).addAllPromised(remembered).setIsUnsureOfOwn(arePeersUnsure);
+            var reply = Recollection.newBuilder()
+                    .setNode(memberAt(to).toString())
+                    .addOwn(peersReplica)
+                    .addAllPromised(remembered)
+                    .setIsUnsureOfOwn(arePeersUnsure);
             answer(to, timeout, reply.build(), onReply);
         }
 

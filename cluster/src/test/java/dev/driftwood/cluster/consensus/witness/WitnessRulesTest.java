@@ -52,9 +52,12 @@ class WitnessRulesTest {
         var quorum = WitnessQuorum.of(ids(1, 4), 2, mapWithoutShards(5, 4));
         Set<NodeId> survivor = Set.of(id(1));
 
-        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(6, 2))).isTrue();
-        assertThat(quorum.isReadQuorum(Set.of(), Set.of(), mapWithoutShards(6, 2))).isFalse();
-        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(4, 2))).isFalse();
+        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(6, 2)))
+                .isTrue();
+        assertThat(quorum.isReadQuorum(Set.of(), Set.of(), mapWithoutShards(6, 2)))
+                .isFalse();
+        assertThat(quorum.isReadQuorum(survivor, survivor, mapWithoutShards(4, 2)))
+                .isFalse();
     }
 
     /** Up to two thirds of the nodes are absent while the choice is made. */
