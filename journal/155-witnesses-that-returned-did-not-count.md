@@ -16,7 +16,10 @@ An absent witness stays in the set, with a mark. A write quorum may have one mar
 
 `WitnessProtocolTest.witnessesThatWereLongAbsentCountAsSoonAsTheyReturn`, which fails if they are left out as before.
 
-The simulator's seed 77007825 had silenced a node in the middle of a change of witnesses. It passes, as do the 10,000 around it. But the schedules have shifted, and such a change still needs a write quorum of the old witnesses, so that does not show that its cause is gone. The first reproduction now serves within 10 s of the return.
+The simulator's seed 77007825 had silenced a node in the middle of a change of witnesses. A trace of the old code shows the same cause. A witness's successor had not answered yet when the
+change began, and so was left out. One round was confirmed, a second change began to take it in, and a cut left the node with only that successor and one other. It is now in the first change, with a mark.
+`aNewcomerCountsFromTheFirstRoundThatIsConfirmedAfterItJoined` forces that, and was seen to fail if the silent are left out. A newcomer that no confirmed round has named
+[cannot count](158-what-cannot-be-told-apart.md). The first reproduction now serves within 10 s of the return.
 
 ## Cost
 

@@ -1,22 +1,27 @@
-# A backup of a cluster of one is not caught if its settings are restored too
+# A backup of a cluster of one was not caught if its settings were restored too
 
 ## How it showed
 
-It was the remainder of [entry 153](153-a-backup-of-a-cluster-of-one.md). In a test, the first node of a cluster that has grown starts on such a backup after a power cut, and serves a read that lacks a saved write.
+It was the remainder of [entry 153](153-a-backup-of-a-cluster-of-one.md). In a test, the first node of a cluster that had grown started on such a backup after a power cut, and served a read that lacked a saved write.
 
 ## Cause
 
-Its disk names no witnesses, its map no peers, its settings no seeds, and its machine remembers nothing.
+Its disk names no witnesses, its map no peers, its settings no seeds, and its machine remembers nothing. So it took itself for a cluster of one after a power cut.
 
 ## Fix
 
-None, and no code was tried. Until another node calls it, all that this node can see is the same as in a cluster of one after a power cut. So any rule that stops it would also
-stop every cluster of one after each reboot, until an operator ran `trust`. That would be safe, and was not chosen.
+The file system does know. Each write of the ledger now records that file's inode and time of birth (`Birthmark`). A start that finds others, or a file that has changed since it was
+last modified, knows that the folder is a copy, and goes on knowing it across restarts. Unless the boot record shows it to be current, such a disk needs somebody's answer, or `trust`.
+
+An image of the file system keeps all of these, and so do files that are written over the old ones without their times. That is exactly a power cut at the time of the image, when this node was the whole
+cluster. It can be stopped only if no cluster of one ever starts by itself after a reboot, which we did not choose. It is [entry 158](158-what-cannot-be-told-apart.md)'s case of a node that is restored with all
+its witnesses, and is listed with that. An operator who prefers the wait can name a seed that is not running.
 
 ## Test
 
-`WitnessLimitsTest.aBackupFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds` is expected to fail.
+`CopiedFoldersTest.aBackupFromBeforeTheClusterGrewServesNothingThoughItNamesNoSeeds` and `aClusterOfOneStartsByItselfUnlessItsFilesHaveBeenWrittenOver` were seen to fail when no file counts as a copy.
+`WitnessLimitsTest.anImageFromBeforeTheClusterGrewLosesNothingThoughItNamesNoSeeds` shows the remainder, and is expected to fail.
 
 ## Cost
 
-None.
+A cluster of one whose folder was moved to another machine, or given another owner before a reboot, needs `trust` once. One `stat` a second, and two fields in the ledger.
