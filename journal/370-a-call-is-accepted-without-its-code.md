@@ -1,4 +1,4 @@
-# A call that is held up for long can be accepted without its code
+# 370. A call that was held up for long could be accepted without its code
 
 ## How it showed
 
@@ -11,12 +11,14 @@ Only the gateway's clock keeps a late call out, and it is read before the comman
 
 ## Fix
 
-This is open, and no fix was tried yet. The collector's question would have to be a fence in each home's log.
+Before a home answers the collector, it commits a fence, which makes every earlier stamp stale. So a command that is still on its way is denied. Its gateway proposes it
+again only if the send is under 10 s old, and such a send resolved its function after the module's last name had gone. Rounds that wait for the same modules share one fence.
 
 ## Test
 
-`CodeCollectorTest.aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode` is expected to fail.
+`CodeCollectorTest.aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode`, which failed before. Its collector now asks the real home.
+`aCallOfAnotherFunctionThatMeetsTheFenceIsStillAccepted` has the other side.
 
 ## Cost
 
-None, since nothing changed.
+A collection takes one entry in each home's log, and each gateway's next call to each home takes one more. A home that cannot commit holds up collection. `Stamp`, `Counters` and `Command` changed.

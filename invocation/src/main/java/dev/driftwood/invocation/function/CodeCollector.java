@@ -3,6 +3,7 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Send;
@@ -34,9 +35,9 @@ import org.slf4j.LoggerFactory;
  *   <li>A module's record gets a new revision whenever a name starts or stops pointing at it. So if no name points at it
  *       now, none has since that revision.
  *   <li>The collector publishes the catalog when it first sees such a revision, and then waits for {@link #GRACE}. By then
- *       every lease on the old name has run out, and so has the time that a send has to be accepted in.
+ *       every lease on the old name has run out, and so has the time that a send has to be proposed in.
  *   <li>Only then does it ask every home which modules its unfinished invocations run. If one home cannot be asked,
- *       nothing is removed.
+ *       nothing is removed. Each home first sets a fence, which denies every acceptance that is still on its way.
  *   <li>The record is removed only if it still has that revision, and a deployment takes over only if the record is there.
  *   <li>Names and invocations refer to a module's image. Its code is kept for as long as the record of any image names it,
  *       and such a record is made only in a transaction that finds the code's.
@@ -57,7 +58,7 @@ final class CodeCollector {
     /** The hashes of the modules that unfinished invocations run, in the whole cluster. */
     @FunctionalInterface
     interface CodeInUse {
-        Set<String> hashes() throws HomeUnreachable;
+        Set<String> hashes(long fence) throws HomeUnreachable;
     }
 
     /** The objects that hold code. */
@@ -131,7 +132,7 @@ final class CodeCollector {
     }
 
     private void removeUnlessInUse(List<Entry<ModuleRecord>> due) throws HomeUnreachable {
-        Set<String> running = due.isEmpty() ? Set.of() : inUse.hashes();
+        Set<String> running = due.isEmpty() ? Set.of() : inUse.hashes(fenceFor(due));
         for (Entry<ModuleRecord> module : due) {
             if (!running.contains(module.name())) {
                 nextSweepNanos = nanoClock.getAsLong();
@@ -140,6 +141,14 @@ final class CodeCollector {
                 }
             }
         }
+    }
+
+    /** A fence costs gateways a command, so rounds that wait for the same modules share one. */
+    private static long fenceFor(List<Entry<ModuleRecord>> due) {
+        return KeyHash.of(due.stream()
+                        .map(module -> module.name() + "@" + module.revision())
+                        .collect(Collectors.joining(" ")))
+                .value();
     }
 
     /** The last image takes its code with it. */

@@ -70,7 +70,7 @@ public final class FunctionService implements AutoCloseable {
         functions = new Functions(
                 new Deployment.Services(catalog, registry, preparer, nativeBuilds, modules, starters, compilerMemory));
         collector = new CodeCollector(
-                catalog, codeStore, () -> homes.modulesInUse(cluster.maps().current()), System::nanoTime);
+                catalog, codeStore, fence -> homes.modulesInUse(cluster.maps().current(), fence), System::nanoTime);
         leadsTheMap = () ->
                 cluster.groups().replica(GroupId.MAP).filter(Replica::isLeader).isPresent();
         registerMetrics(metrics, compilerMemory);

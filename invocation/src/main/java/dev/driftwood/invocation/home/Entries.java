@@ -247,6 +247,13 @@ class Entries {
             save(counters.toBuilder().setPeriod(Math.max(period, counters.getPeriod())));
         }
 
+        void setFence(long name) {
+            Counters counters = counters();
+            if (counters.getLastFence() != name) {
+                save(counters.toBuilder().setLastFence(name).setFences(counters.getFences() + 1));
+            }
+        }
+
         /** Drops ended entries from the oldest on, for as long as they are expired. Returns whether more may be. */
         boolean dropOldest(Predicate<Entry> expired, int atMost) {
             Counters counters = counters();

@@ -121,12 +121,16 @@ public final class Homes {
     /**
      * The hashes of the modules that unfinished invocations run, from every home in turn. Each home says where its keys
      * end, so none is missed even if the map has not heard of a split.
+     *
+     * @param fence names a fence that each home sets before it answers, unless it has. From then on it accepts no command
+     *     that was made before
      */
-    public Set<String> modulesInUse(ClusterMap map) throws HomeUnreachable {
+    public Set<String> modulesInUse(ClusterMap map, long fence) throws HomeUnreachable {
         Set<String> hashes = new HashSet<>();
         long last = Long.MAX_VALUE;
         do {
             var first = new KeyHash(last + 1);
+            commit(first, Command.newBuilder().setFence(fence), CENSUS_PATIENCE);
             try {
                 ModulesInUse answer = Entries.parse(
                         ModulesInUse.parser(),
@@ -286,8 +290,12 @@ public final class Homes {
     }
 
     private Verdict commit(Recipient home, Command.Builder command) throws HomeUnreachable {
+        return commit(home, command, PATIENCE);
+    }
+
+    private Verdict commit(Recipient home, Command.Builder command, Duration patience) throws HomeUnreachable {
         ByteString bytes = command.build().toByteString();
-        Deadline deadline = Deadline.after(PATIENCE);
+        Deadline deadline = Deadline.after(patience);
         for (int proposal = 1; ; proposal++) {
             try {
                 return verdict(groups.propose(home, HomeMachine.ID, bytes, deadline));

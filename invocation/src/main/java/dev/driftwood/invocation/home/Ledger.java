@@ -117,6 +117,7 @@ final class Ledger {
             case SUSPEND -> suspend(command.getSuspend());
             case RESUME -> resume(command.getResume());
             case EXPIRE -> expire(command.getExpire());
+            case FENCE -> fence(command.getFence());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
     }
@@ -160,13 +161,20 @@ final class Ledger {
         return Stamp.newBuilder()
                 .setSeries(seriesOf(counters))
                 .setPeriod(counters.getPeriod())
+                .setFences(counters.getFences())
                 .build();
     }
 
     /** The periods of another series say nothing about this one's, so its stamp is as old as can be. */
     private boolean isStale(Stamp stamp) {
         Counters counters = entries.counters();
-        return (stamp.getSeries() == seriesOf(counters) ? stamp.getPeriod() : 0) < counters.getLeastPeriod();
+        Stamp own = stamp.getSeries() == seriesOf(counters) ? stamp : Stamp.getDefaultInstance();
+        return own.getPeriod() < counters.getLeastPeriod() || own.getFences() < counters.getFences();
+    }
+
+    private Verdict fence(long name) {
+        entries.setFence(name);
+        return DENIED;
     }
 
     private Verdict takeFirstStep(Entry entry, FirstStep first) {

@@ -10,7 +10,7 @@ public record Retention(Duration length) {
     /** No home forgets a send that is younger than this, whatever its node is set to. */
     static final Duration SHORTEST = Duration.ofSeconds(10);
 
-    /** A record is kept for so many periods after the last in which it is owed, for resends that are still on their way. */
+    /** A record is kept for at least so many periods after the last in which it is owed. */
     static final int SPARE_PERIODS = 2;
 
     private static final int MOST_PERIODS = 144;
@@ -30,8 +30,12 @@ public record Retention(Duration length) {
                 Math.clamp(length.toMillis() / MOST_PERIODS, SHORTEST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));
     }
 
-    /** From the period in which an invocation ends to the one in which its record is dropped. */
+    /**
+     * From the period in which an invocation ends to the one in which its record is dropped. A resend that comes at the last
+     * moment is proposed until it is {@link #SHORTEST} old, and must find the record for all that time.
+     */
     public long periodsKept() {
-        return Math.ceilDiv(length.toMillis(), period().toMillis()) + SPARE_PERIODS;
+        long periodMillis = period().toMillis();
+        return Math.ceilDiv(length.toMillis(), periodMillis) + Math.ceilDiv(SHORTEST.toMillis(), periodMillis) + 1;
     }
 }

@@ -157,8 +157,8 @@ public final class Send {
     }
 
     /**
-     * Home denies a stale stamp, and always will, because it may have run the id and forgotten it. A
-     * send that is too young for that is proposed again, with the stamp of that denial.
+     * Home denies a stale stamp, and always will, because it may have run the id and forgotten it, or the code may have been
+     * collected. A send that is too young for either is proposed again, with the stamp of that denial.
      */
     private Verdict accept(FirstStep first) throws HomeUnreachable {
         Duration ageBefore = age.get();

@@ -4,6 +4,7 @@ import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.wire.FirstStep;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -40,9 +41,9 @@ import org.junit.jupiter.api.Test;
 class CodeCollectorTest implements CodeCollector.CodeObjects {
     private final Catalog catalog = new Catalog(new OneTable(), new SimpleMeterRegistry());
     private final List<StoredObject> objects = new ArrayList<>();
-    private CodeCollector.CodeInUse homes = Set::of;
+    private CodeCollector.CodeInUse homes = _ -> Set.of();
     private long nanos;
-    private final CodeCollector collector = new CodeCollector(catalog, this, () -> homes.hashes(), () -> nanos);
+    private final CodeCollector collector = new CodeCollector(catalog, this, fence -> homes.hashes(fence), () -> nanos);
 
     @Test
     void aReplacedModuleAndItsObjectsGoOnlyAfterTheGraceAndOnceNoInvocationRunsIt() throws HomeUnreachable {
@@ -53,12 +54,12 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         collectAfter(CodeCollector.GRACE.minusSeconds(1));
         assertThat(modules()).containsExactly("new", "old");
 
-        homes = () -> Set.of("old");
+        homes = _ -> Set.of("old");
         collectAfter(Duration.ofDays(1));
         assertThat(modules()).containsExactly("new", "old");
         assertThat(objects).hasSize(2);
 
-        homes = Set::of;
+        homes = _ -> Set.of();
         collectAfter(Duration.ZERO);
         assertThat(modules()).containsExactly("new");
         assertThat(objects).extracting(StoredObject::moduleId).containsExactly(kept);
@@ -82,7 +83,7 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         deploy("f", "module");
         delete("f");
         collectAfter(Duration.ZERO);
-        homes = () -> {
+        homes = _ -> {
             change(transaction -> point(transaction, "g", Code.newBuilder().setHash("module")));
             return Set.of();
         };
@@ -106,13 +107,13 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         }
         delete("f");
         delete("g");
-        homes = () -> Set.of("two");
+        homes = _ -> Set.of("two");
         collectAfter(Duration.ZERO);
 
         collectAfter(Duration.ofDays(1));
         assertThat(modules()).containsExactly("code", "two");
 
-        homes = Set::of;
+        homes = _ -> Set.of();
         collectAfter(Duration.ZERO);
         assertThat(modules()).isEmpty();
     }
@@ -134,13 +135,11 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A call that is held up for long can be accepted without its code",
-            with = "its code is gone")
     void aCallWhoseAcceptanceIsHeldUpIsRefusedOrKeepsItsCode() throws HomeUnreachable {
         deploy("f", "module");
         var home = new MemoryHome();
         Homes calls = home.homes();
+        homes = home::modulesInUse;
         var _ = new Send(calls, Request.newBuilder().setId("earlier").build(), () -> Duration.ZERO).acceptFirst();
         var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("module"));
         var send = new Send(calls, request.build(), () -> Duration.ofNanos(nanos));
@@ -154,11 +153,21 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
             }
         });
 
-        boolean isAccepted = send.acceptFirst().isPresent();
+        send.claim(FirstStep.getDefaultInstance());
 
-        assertThat(isAccepted && objects.isEmpty())
+        assertThat(calls.find("id").isPresent() && objects.isEmpty())
                 .withFailMessage("it was accepted, and its code is gone")
                 .isFalse();
+    }
+
+    @Test
+    void aCallOfAnotherFunctionThatMeetsTheFenceIsStillAccepted() throws HomeUnreachable {
+        var home = new MemoryHome();
+        var send = new Send(home.homes(), Request.newBuilder().setId("id").build(), () -> Duration.ZERO);
+
+        home.modulesInUse(1);
+
+        assertThat(send.acceptFirst()).isPresent();
     }
 
     @Override

@@ -1,5 +1,12 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.balance.FirstMap;
+import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.map.Role;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Member;
+import java.util.Set;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -22,6 +29,11 @@ public final class MemoryHome implements GroupCalls {
         return new Homes(this);
     }
 
+    public Set<String> modulesInUse(long fence) throws HomeUnreachable {
+        var only = new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1));
+        return homes().modulesInUse(FirstMap.of(1, List.of(only), 1), fence);
+    }
+
     /** This happens while the next command is on its way. */
     public void beforeTheNextCommand(Runnable event) {
         delay = event;
@@ -29,8 +41,9 @@ public final class MemoryHome implements GroupCalls {
 
     @Override
     public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-        delay.run();
+        Runnable event = delay;
         delay = () -> {};
+        event.run();
         return new HomeMachine().apply(command, table, CONTEXT);
     }
 

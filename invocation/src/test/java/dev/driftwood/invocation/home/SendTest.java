@@ -3,6 +3,10 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.driftwood.testing.ExpectedToFail;
+import dev.driftwood.cluster.consensus.Era;
+import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -110,6 +114,37 @@ class SendTest {
         assertThat(writes).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6, 9})
+    void aResendThatIsHeldUpForSecondsAtTheEndOfItsRecordsTimeDoesNotRun(int seconds) {
+        var retention = new Retention(Retention.SHORTEST);
+        IntConsumer pass = periods -> IntStream.range(0, periods).forEach(_ -> {
+            home.endPeriod(retention.periodsKept());
+            now = now.plus(retention.period());
+        });
+        send("id", NOON).claim(WHOLE_CALL);
+        pass.accept(10);
+        Send resend = send("id", NOON + 1);
+        home.beforeTheNextCommand = () -> pass.accept(seconds);
+
+        resend.claim(WHOLE_CALL);
+
+        assertThat(writes).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "After a revival, an invocation that was lost writes again if it is resent", with = "writes")
+    void anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain() {
+        send("id", NOON).claim(WHOLE_CALL);
+        home.reviveFromAReplicaThatSawNothing();
+
+        assertThat(send("never-sent", NOON).claim(FirstStep.getDefaultInstance()).hasNumber())
+                .isTrue();
+        send("id", NOON + 1).claim(WHOLE_CALL);
+
+        assertThat(writes).as("writes").isOne();
+    }
+
     @Test
     void onlyTheFirstSendAfterRecordsHaveExpiredCostsASecondCommand() {
         send("forgotten", NOON).claim(WHOLE_CALL);
@@ -157,12 +192,18 @@ class SendTest {
 
     private final class Home implements GroupCalls {
         private final HomeMachine machine = new HomeMachine((_, _, _) -> OptionalLong.of(++writes));
-        private final MemoryTable table = new MemoryTable();
-        private final Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
+        private MemoryTable table = new MemoryTable();
+        private Context context = new Context(new ShardId(1), 0, Roster.UNKNOWN, HashRange.ALL);
         private final List<ByteString> proposals = new ArrayList<>();
         private long period;
         boolean pausesTheGatewayOnce;
         boolean holdsUpCommands;
+        Runnable beforeTheNextCommand = () -> {};
+
+        void reviveFromAReplicaThatSawNothing() {
+            table = new MemoryTable();
+            context = new Context(new ShardId(1), new Era(1).firstIndex(), Roster.UNKNOWN, HashRange.ALL);
+        }
 
         void forgetWhatHasEnded() {
             now = now.plus(Retention.SHORTEST);
@@ -182,6 +223,8 @@ class SendTest {
         public ByteString propose(Recipient to, MachineId id, ByteString command, Deadline deadline)
                 throws OutcomeUnknown {
             proposals.add(command);
+            beforeTheNextCommand.run();
+            beforeTheNextCommand = () -> {};
             if (holdsUpCommands) {
                 throw new OutcomeUnknown("no reply in time");
             }
