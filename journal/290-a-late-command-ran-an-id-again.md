@@ -28,3 +28,8 @@ Both wrote twice without the fix, and now write once.
 
 `Accept` and `Verdict` carry a stamp, and requests no longer do. Until a home first forgets a record, nothing changes. After that, a gateway that has not called
 it for one to two periods pays one more log entry. That is 10 to 20 minutes by default, and 1 to 2 s when records are kept for 10 s.
+
+## What was tried against it
+
+A resend that is held up for only a few seconds, at the end of a short retention, still ran twice: see [journal 475](475-a-resend-at-the-end-of-a-short-retention-ran-again.md).
+By reading, stamps hold across splits, repeated proposals and replies that arrive out of order.

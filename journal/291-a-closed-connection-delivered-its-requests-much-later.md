@@ -25,3 +25,7 @@ was given, and the send ran once.
 ## Cost
 
 Peers see a reset where they saw an end of stream.
+
+## What was tried against it
+
+By reading only: a request that was delivered just before the reset is still possible, and is what the stamps and the names of writes deal with. Nothing was found.

@@ -31,3 +31,9 @@ failed the strict form, and 12 of the 14 that we traced were of this kind. The w
 
 Some calls that would just have made it now fail without having written. In `LONG_OUTAGE`, whose functions take half a second, such failures rose
 from about 18 to 27 in a schedule of some 320 calls. For a cheap function the window is the last 3 s.
+
+## What was tried against it
+
+The strict form was run on 1,000 seeds, and the failures were traced. That found [journal 477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md) and
+[journal 478](478-a-half-done-invocation-queued-behind-new-work.md). Six schedules still fail. In each, the shard returned about 3 s before the limit, and the retry was running when the limit came.
+Holding other retries back for 3 s after a return only moved the crowd: eight failed, before the first of those fixes.

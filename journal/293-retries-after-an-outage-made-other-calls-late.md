@@ -23,3 +23,7 @@ changes to recovery give them new schedules, in which they pass even without the
 ## Cost
 
 What has waited for a shard may start some seconds later.
+
+## What was tried against it
+
+Traces showed invocations that waited for the pace being given up on early, which is [journal 477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md). The pace decides only when an attempt starts, so it cannot change an answer.

@@ -23,3 +23,7 @@ A dry run still cannot foresee every function, as [the documents](../docs/invoca
 ## Cost
 
 After a call has timed out, a shard that then leaves a probe unanswered for 1 s has new work refused 4 s sooner.
+
+## What was tried against it
+
+By reading only: the breaker is a hint, and a circuit that has kept a call waiting is dropped a second after its first answer. Nothing was found.

@@ -17,8 +17,10 @@ A silence that outlasts the promised 30 s now counts as an outage, for an invoca
 finish. In the other it had one with slow disks, and an outcome is due within 5 s. Its replicas see the same in both, and cannot know whether the function would end in
 time. A failure is allowed by the first promise in both, and more time in only one. So the 30 s win.
 
-**So is a related case.** Five outages that each kill an attempt look exactly like a function that kills its nodes, and with them its home. Excusing such attempts would let
-that function bring its shard down for ever, so we left it.
+We traced all 109 again. In 105 the time had run out by the home's return, or within a second of it, and closing began at once. The other four had about 2 s left, and had
+had more than one attempt. Any delay there comes out of the 8 s that are kept for elections at the home and at the written shard, so it makes the outcome late in a history that has those.
+
+A related case, of outages that each kill an attempt, is in [journal 479](479-five-power-cuts-failed-an-invocation.md).
 
 ## Test
 
@@ -29,3 +31,7 @@ In `SimulationTest`, `whatHasWrittenIsFinishedAfterSilencesOfItsHomeThatOutlastT
 ## Cost
 
 An outcome that is late already can come up to 19 s after the home's return.
+
+## What was tried against it
+
+The strict form was run on 1,000 seeds, whose other checks found no write twice and no second outcome.

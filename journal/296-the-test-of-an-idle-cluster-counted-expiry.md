@@ -19,3 +19,7 @@ Those commands are counted apart. None is allowed in the first ten minutes, and 
 ## Cost
 
 None.
+
+## What was tried against it
+
+By reading only: the commands that are counted apart have a limit of their own, so the test is no weaker.

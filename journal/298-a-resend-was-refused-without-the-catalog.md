@@ -25,3 +25,8 @@ Both run in one process.
 ## Cost
 
 Such a refusal costs one look-up at the id's home.
+
+## What was tried against it
+
+By reading: a resend is told only of a record with its own function and arguments, and a refusal proposes nothing. We also looked for a way to serve keys and new calls. Any two of these
+exclude the third: a revocation or a deployment that returns while one shard is down, that holds everywhere once it has returned, and a node that serves with only that shard. Right answers come first.

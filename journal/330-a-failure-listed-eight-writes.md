@@ -21,3 +21,7 @@ invocation's record has them for as long as it is kept. Batches in the outbox no
 ## Cost
 
 A failure can take 96 KiB on disk, and a listing shows fewer of such large ones. The API has a new field.
+
+## What was tried against it
+
+By reading only: a successor copies every intent, so the last failure of a chain lists its predecessors' writes too. Nothing was found.

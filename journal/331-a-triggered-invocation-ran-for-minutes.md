@@ -26,3 +26,8 @@ The first reproduction now passes: the invocation had failed and was listed by 3
 
 A triggered function that needs over 22 s for its writes used to finish, and is now a listed failure. Each hand-over copies the history, and counts as one failed
 invocation. `Origin`, `Suspension`, `Fail` and `Entry` changed.
+
+## What was tried against it
+
+By reading, we followed a successor through a last write that was applied, barred or refused by its condition, a second successor with no intent of its own, a late attempt
+of the predecessor, locks, held writes, a split and the collection of code. None writes twice.

@@ -24,3 +24,7 @@ Lifting that was not tried: it bounds a scan in each acceptance, and the histori
 ## Cost
 
 One more row for each object that has waiting events, and three more look-ups for each event. Not measured. `Event` has a new field.
+
+## What was tried against it
+
+By reading only: an event that the sweep is sending while the cursor reads it, and one that is retried or rejected out of turn. None is sent twice or passed over.

@@ -20,3 +20,7 @@ from them and closes a loop again is listed as `trigger_loop` for all. N such tr
 ## Cost
 
 A trigger that only watches a prefix gets a listed failure, and no invocation, for writes that come after two loops.
+
+## What was tried against it
+
+By reading only: every event that is not delivered is listed as a failure, also when it is matched late. Nothing was found.

@@ -21,3 +21,7 @@ The flood now gives 70 successes and no timeout. With a bound of 1,500 writes it
 ## Cost
 
 A burst of such a function is refused beyond 10 calls of 100 writes for each gateway, even on a cluster that could have finished more, until endings raise the bound.
+
+## What was tried against it
+
+By reading only: it refuses calls before they are accepted, so it cannot change an answer.

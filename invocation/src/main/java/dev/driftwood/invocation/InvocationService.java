@@ -1,5 +1,6 @@
 package dev.driftwood.invocation;
 
+import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
@@ -229,6 +230,7 @@ public final class InvocationService implements AutoCloseable {
                         breaker,
                         host,
                         new RetryPace(settings.cores(), System::nanoTime),
+                        BootTime.read(),
                         announce,
                         Thread::startVirtualThread,
                         System::nanoTime));

@@ -139,6 +139,11 @@ public final class Attempt {
         return isRetry;
     }
 
+    /** Whether it is to finish what an earlier attempt has begun to write. Its invocation may have little time left. */
+    public boolean finishesWrites() {
+        return isRetry && history.isBoundByIntents();
+    }
+
     void stopAtSilence() {
         hasMetSilence = true;
     }

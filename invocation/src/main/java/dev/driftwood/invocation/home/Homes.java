@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
@@ -221,11 +222,11 @@ public final class Homes {
     }
 
     /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
-    public Verdict retry(InvocationNumber number, int attempt, int excused) throws HomeUnreachable {
+    public Verdict retry(InvocationNumber number, int attempt, int excused, Instant bootedAt) throws HomeUnreachable {
         var retry = Command.Retry.newBuilder()
                 .setSequence(number.sequence())
                 .setAttempt(attempt)
-                .setExcused(excused);
+                .setExcused(excused).setBootMillis(bootedAt.toEpochMilli());
         return commit(number, Command.newBuilder().setRetry(retry));
     }
 

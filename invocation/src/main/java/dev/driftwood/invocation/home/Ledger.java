@@ -297,6 +297,7 @@ final class Ledger {
                 .map(entry -> entries.update(entry.toBuilder()
                         .clearBlocked()
                         .setAttempts(retry.getAttempt())
+                        .setLastBootMillis(Math.max(entry.getLastBootMillis(), retry.getBootMillis()))
                         .setExcused(Math.max(entry.getExcused(), retry.getExcused()))))
                 .map(entry -> verdict(true, entry).toBuilder()
                         .addAllIntents(entries.intents(entry))

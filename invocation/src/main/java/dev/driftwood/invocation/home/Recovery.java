@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.time.Instant;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
@@ -76,6 +77,7 @@ public final class Recovery {
             ShardCircuitBreaker breaker,
             Runner runner,
             RetryPace pace,
+            Instant bootedAt,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}

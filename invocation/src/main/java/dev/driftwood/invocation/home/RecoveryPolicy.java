@@ -80,9 +80,9 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
                 && Ledger.maySuspendMore(counters)) {
             return Optional.of(() -> suspend(invocation, invocation.blockedAt()));
         } else if (lastWrite == Status.STARVED || (lastWrite == Status.ANSWERING && needsStarvedShard)) {
-            return retryOrGiveUp(invocation, watch, false, STARVED_TIME_LIMIT);
+            return retryOrGiveUp(invocation, watch, Status.STARVED, STARVED_TIME_LIMIT);
         } else if (lastWrite == Status.ANSWERING) {
-            return retryOrGiveUp(invocation, watch, obstacle == Status.ANSWERING, timeLimit(invocation));
+            return retryOrGiveUp(invocation, watch, obstacle, timeLimit(invocation));
         }
         return Optional.empty();
     }
@@ -108,16 +108,21 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         return needed.map(node.breaker()::probe).orElse(Status.ANSWERING);
     }
 
-    private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, boolean isUnblocked, Duration limit) {
-        boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent();
+    private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, Status obstacle, Duration limit) {
+        boolean isUnblocked = obstacle == Status.ANSWERING;
+        // A function may have found a way to kill a process, but it does not cut a machine's power.
+        boolean hasRebooted = node.bootedAt().isAfter(invocation.bootsSeenUntil());
+        boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;
         Duration quiet = QUIET.multipliedBy(Math.max(1, attempts));
         boolean needsAttempt = isUnblocked && node.nanoTime().getAsLong() - watch.heardAt >= quiet.toNanos();
+        // The shard is probed again each second, and is not taken to be down while the answer is on its way.
+        Duration used = watch.timeUsed(isUnblocked || obstacle == Status.UNKNOWN);
 
         if (invocation.closing().isPresent()) {
             return Optional.of(() -> close(invocation, invocation.closing().orElseThrow()));
-        } else if (watch.timeUsed(isUnblocked).compareTo(limit) >= 0) {
+        } else if (used.compareTo(limit) >= 0) {
             String why = "it could not be finished within " + limit.toSeconds() + " s: "
                     + invocation
                             .blocked()
@@ -128,7 +133,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
             String why =
                     "each of " + attempts + " attempts was lost with its node, or needed more memory than its node has";
             return Optional.of(() -> giveUp(invocation, "too_many_attempts", why));
-        } else if (needsAttempt && mayRetry(invocation, limit.minus(watch.timeUsed(true)))) {
+        } else if (needsAttempt && mayRetry(invocation, limit.minus(used))) {
             watch.isAttemptExcused = false;
             return Optional.of(() -> retry(invocation, excused));
         }
@@ -180,7 +185,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     }
 
     private void retry(Unfinished invocation, int excused) throws HomeUnreachable {
-        Verdict verdict = node.homes().retry(invocation.number(), invocation.attempts() + 1, excused);
+        Verdict verdict = node.homes().retry(invocation.number(), invocation.attempts() + 1, excused, node.bootedAt());
         if (verdict.getGranted()) {
             log.info("Its attempt went quiet; starting attempt {}", invocation.attempts() + 1);
             node.runner().start(verdict);

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.time.Instant;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
@@ -11,6 +12,7 @@ import java.util.Optional;
  * What {@link Recovery} keeps in memory of an unfinished invocation. The arguments and the history stay on disk.
  *
  * @param code the hash of its function's module
+ * @param bootsSeenUntil a machine that booted later went down while it was unfinished, and no attempt has been excused for that
  * @param lastWrite the key of its last intent, which may be unsettled
  */
 record Unfinished(
@@ -19,6 +21,7 @@ record Unfinished(
         String code,
         int attempts,
         int excused,
+        Instant bootsSeenUntil,
         int intents,
         Duration age,
         Optional<KeyHash> lastWrite,
@@ -32,6 +35,7 @@ record Unfinished(
                 entry.getRequest().getCode().getHash(),
                 entry.getAttempts(),
                 entry.getExcused(),
+                Instant.ofEpochMilli(Math.max(entry.getRequest().getTimeMillis(), entry.getLastBootMillis())),
                 entry.getIntents(),
                 Duration.ofMillis(entry.getAgeMillis()),
                 entry.getIntents() > 0 ? Optional.of(KeyHash.of(entry.getOpenKey())) : Optional.empty(),

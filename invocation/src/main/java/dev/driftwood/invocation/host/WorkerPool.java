@@ -50,7 +50,7 @@ public final class WorkerPool implements Workers, Stalls {
     /**
      * Most functions are due the same time after they began, so the oldest goes first, and one that visits many nodes
      * does not join the back of each queue. Only one that computes for long is due later, and lets others by.
-     * One whose work others wait to share is due at once.
+     * One whose work others wait to share is due at once, and so is a retry of one that has written.
      */
     private static final Duration DUE_AFTER = Duration.ofSeconds(1);
 
@@ -135,7 +135,7 @@ public final class WorkerPool implements Workers, Stalls {
         Forecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
         long allowedNanos =
-                attempt.journey().isAwaited() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
+                attempt.journey().isAwaited() || attempt.finishesWrites() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
         var turn = new Turn(
                 lane,

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Condition;
@@ -86,7 +87,7 @@ class ReplayNearTheCpuLimitTest {
                 .acceptFirst()
                 .orElseThrow();
         assertThat(run(accepted, first, Step.Abandoned.CANCELLED)).isEmpty();
-        return run(homes.retry(InvocationNumber.of(accepted.getEntry()), 2, 0), second, SUCCESS)
+        return run(homes.retry(InvocationNumber.of(accepted.getEntry()), 2, 0, Instant.EPOCH), second, SUCCESS)
                 .orElseThrow();
     }
 

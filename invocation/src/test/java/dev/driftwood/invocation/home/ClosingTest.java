@@ -3,6 +3,7 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -288,7 +289,7 @@ class ClosingTest {
                 closing,
                 LookUps.breakerOfOneHealthyShard(),
                 idle,
-                new RetryPace(1, now::get),
+                new RetryPace(1, now::get), Instant.EPOCH,
                 _ -> {},
                 Runnable::run,
                 now::get);

@@ -2,6 +2,11 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -40,17 +45,26 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
     private final List<String> started = new ArrayList<>();
     private long index;
     private long now;
-    private final Recovery recovery = new Recovery(
-            HOME,
-            new Recovery.Surroundings(
-                    homes,
-                    new Closing(homes, LookUps.thatFirst(_ -> {})),
-                    LookUps.breakerOfOneHealthyShard(),
-                    this,
-                    new RetryPace(2, () -> now),
-                    _ -> {},
-                    Runnable::run,
-                    () -> now));
+    private final Queue<Runnable> probes = new ArrayDeque<>();
+    private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
+    private Recovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
+    private boolean isOtherShardDown;
+    private boolean hasRoom = true;
+
+    private Recovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
+        return new Recovery(
+                HOME,
+                new Recovery.Surroundings(
+                        homes,
+                        new Closing(homes, LookUps.thatFirst(_ -> {})),
+                        breaker,
+                        this,
+                        new RetryPace(2, () -> now),
+                        bootedAt,
+                        _ -> {},
+                        Runnable::run,
+                        () -> now));
+    }
 
     @Test
     void theyTakeHalfOfTheCoresAndTheOldestGoesFirst() throws Exception {
@@ -94,6 +108,43 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
         assertThat(homes.find("id").orElseThrow().getExcused()).isOne();
     }
 
+    @Test
+    void oneThatWasToWriteToTheShardKeepsItsNewTimeWhileThatIsProbedAgain() throws Exception {
+        recovery = recoveryOn(breaker, Instant.EPOCH);
+        homes.block(accept("id"), Blocked.newBuilder().setIsWrite(true).build());
+        isOtherShardDown = true;
+        reviewFor(Duration.ofSeconds(20));
+
+        isOtherShardDown = false;
+        hasRoom = false;
+        reviewFor(Duration.ofSeconds(8));
+        hasRoom = true;
+        reviewFor(Duration.ofSeconds(1));
+
+        assertThat(started).containsExactly("id");
+    }
+
+    @Test
+    void aRebootExcusesOneAttemptHoweverOftenTheProcessIsKilledAfterIt() throws Exception {
+        var _ = accept("id");
+        for (int life = 0; life < 10; life++) {
+            recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.ofEpochSecond(1));
+            int before = started.size();
+            for (int i = 0; i < 100 && started.size() == before; i++) {
+                reviewFor(REVIEW_INTERVAL);
+            }
+        }
+
+        assertThat(homes.find("id").orElseThrow().hasEnding()).isTrue();
+        assertThat(started).hasSizeLessThanOrEqualTo(RecoveryPolicy.MAX_ATTEMPTS);
+    }
+
+    private InvocationNumber accept(String id) throws HomeUnreachable {
+        Request request = Request.newBuilder().setId(id).build();
+        return InvocationNumber.of(homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .getEntry());
+    }
+
     private void block(String id, Duration age, boolean hasWritten) throws HomeUnreachable {
         FirstStep.Builder first = FirstStep.newBuilder();
         if (hasWritten) {
@@ -108,6 +159,10 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
 
     private void reviewFor(Duration time) throws NotApplied {
         for (long end = now + time.toNanos(); now < end; now += REVIEW_INTERVAL.toNanos()) {
+            breaker.tick();
+            while (!probes.isEmpty()) {
+                probes.remove().run();
+            }
             recovery.review(this);
         }
     }
@@ -119,12 +174,12 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
 
     @Override
     public boolean hasRoom() {
-        return true;
+        return hasRoom;
     }
 
     @Override
     public boolean admitRetry(Duration cpu) {
-        return true;
+        return hasRoom;
     }
 
     @Override
@@ -171,5 +226,28 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
     @Override
     public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
         return reader.apply(table, context());
+    }
+
+    /** The hash 0 is in another shard than the home. */
+    private final class Shards implements ShardCircuitBreaker.Shards {
+        @Override
+        public ShardId shardFor(KeyHash key) {
+            return key.value() == 0 ? new ShardId(2) : HOME;
+        }
+
+        @Override
+        public List<KeyHash> oneKeyOfEach() {
+            return List.of(new KeyHash(0), new KeyHash(1));
+        }
+
+        @Override
+        public boolean looksDown(ShardId shard) {
+            return isOtherShardDown && !shard.equals(HOME);
+        }
+
+        @Override
+        public boolean answers(KeyHash key, Duration patience) {
+            return !looksDown(shardFor(key));
+        }
     }
 }

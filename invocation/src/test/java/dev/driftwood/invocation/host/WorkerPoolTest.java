@@ -2,6 +2,7 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -92,6 +93,22 @@ class WorkerPoolTest {
 
     @Test
     void aFunctionThatBeganEarlierGoesFirstThoughItCameLastAndIsLonger() throws InterruptedException {
+        Attempt older = attempt(Duration.ofMillis(400));
+
+        assertThat(firstToRun(attempt(Duration.ofMillis(30)), older)).isSameAs(older);
+    }
+
+    @Test
+    void aRetryOfWhatHasWrittenGoesBeforeNewWork() throws InterruptedException {
+        var granted = Verdict.newBuilder().addIntents(Intent.getDefaultInstance());
+        granted.getEntryBuilder().setAttempts(2);
+        Attempt newWork = attempt(Duration.ofSeconds(5));
+        Attempt retry = attempt(granted.build(), Duration.ofSeconds(5));
+
+        assertThat(firstToRun(newWork, retry)).isSameAs(retry);
+    }
+
+    private Attempt firstToRun(Attempt... inOrderOfArrival) throws InterruptedException {
         var release = new CompletableFuture<Step>();
         startEndless(2, Duration.ofSeconds(5));
         Thread.startVirtualThread(() -> pool.run(attempt(Duration.ofSeconds(5)), () -> {
@@ -101,8 +118,7 @@ class WorkerPoolTest {
         started.acquire(3);
 
         var first = new CompletableFuture<Attempt>();
-        Attempt older = attempt(Duration.ofMillis(400));
-        for (Attempt each : List.of(attempt(Duration.ofMillis(30)), older)) {
+        for (Attempt each : inOrderOfArrival) {
             Thread waiter = Thread.startVirtualThread(() -> pool.run(each, () -> {
                 first.complete(each);
                 return end.join();
@@ -112,8 +128,7 @@ class WorkerPoolTest {
             }
         }
         release.complete(Step.Abandoned.CANCELLED);
-
-        assertThat(first.join()).isSameAs(older);
+        return first.join();
     }
 
     @Test
@@ -180,8 +195,12 @@ class WorkerPoolTest {
     }
 
     private static Attempt attempt(Duration expected) {
+        return attempt(Verdict.getDefaultInstance(), expected);
+    }
+
+    private static Attempt attempt(Verdict granted, Duration expected) {
         var habits = new Habits();
-        Attempt attempt = Attempt.begin(Verdict.getDefaultInstance(), new Journey.Stop("node", habits));
+        Attempt attempt = Attempt.begin(granted, new Journey.Stop("node", habits));
         habits.learn(attempt.journey().code(), attempt.journey().leg(), new Forecast(0, expected.toNanos()));
         return attempt;
     }

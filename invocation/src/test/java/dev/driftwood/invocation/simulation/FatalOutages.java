@@ -2,6 +2,7 @@ package dev.driftwood.invocation.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Entry;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Five power cuts, each of which comes while an attempt at the same invocation runs, after its first write. */
+/** Five outages, each of which comes while an attempt at the same invocation runs, after its first write. */
 final class FatalOutages extends Simulation {
     private static final ShardId HOME = new ShardId(1);
     private static final Duration OUTAGE = Duration.ofSeconds(10);
@@ -19,10 +20,13 @@ final class FatalOutages extends Simulation {
 
     private final Request request;
     private int outagesLeft = 5;
+    private int powerCutsLeft;
     private long healsAt;
 
-    FatalOutages(long seed) {
+    /** @param powerCuts so many of the outages reboot the machine. The others only kill its process */
+    FatalOutages(long seed, int powerCuts) {
         super(seed, Workload.REPEATED_OUTAGES, Sabotage.NONE, 1, 2);
+        powerCutsLeft = powerCuts;
         String key = nameAt(new ShardId(2));
         store.overwrite(key);
         request = request(nameAt(HOME), List.of(key));
@@ -67,6 +71,9 @@ final class FatalOutages extends Simulation {
             outagesLeft--;
             healsAt = time.now() + OUTAGE.toNanos();
             network.takeDown(HOME, OUTAGE);
+            if (powerCutsLeft-- > 0) {
+                bootedAt = Instant.EPOCH.plusNanos(time.now());
+            }
             restart(0);
         }
         tickNodes();

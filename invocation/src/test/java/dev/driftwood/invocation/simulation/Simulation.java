@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.simulation;
 
+import java.time.Instant;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
@@ -29,6 +30,9 @@ abstract class Simulation {
     final RunRecord record;
     final SimulatedNode[] nodes;
     final Map<Long, Queue<TaskReport>> inboxesByRun = new HashMap<>();
+
+    /** For the machines of the nodes that start from now on. */
+    Instant bootedAt = Instant.EPOCH;
 
     Simulation(long seed, Workload workload, Sabotage sabotage, int nodeCount, int shardCount) {
         this.workload = workload;

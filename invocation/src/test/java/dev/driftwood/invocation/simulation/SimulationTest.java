@@ -137,9 +137,14 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Five outages that each kill its attempt fail an invocation", with = "too_many_attempts")
+    void whatHasWrittenIsFinishedHoweverManyPowerCutsKillItsAttempts() {
+        runEach(0, 20, seed -> new FatalOutages(seed, 5));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Five kills of the process that runs it fail an invocation", with = "too_many_attempts")
     void whatHasWrittenIsFinishedHoweverManyOutagesKillItsAttempts() {
-        runEach(0, 20, FatalOutages::new);
+        runEach(0, 20, seed -> new FatalOutages(seed, 0));
     }
 
     private static void runAll(long first, long seeds, Workload workload, Sabotage sabotage, Consumer<Entry> ended) {
