@@ -13,13 +13,11 @@ When 128 of a trigger's events in one shard needed a shard that was down, no lat
 Each waiting event names the one of the same object before it, so the order can be checked on disk. While none of the first 128 can be sent, `QueueSweep` goes through
 the rest and remembers nothing of them.
 
-**Still open:** a trigger has at most 16 unfinished invocations in a shard, so 16 that have written and then wait for a shard still stop it there until that returns.
-Lifting that was not tried: it bounds a scan in each acceptance, and the histories that a home keeps.
+Sixteen half-done invocations still stopped a trigger, until [journal 480](480-sixteen-half-done-invocations-stopped-a-trigger.md).
 
 ## Test
 
 `TriggerDispatcherTest.howeverManyEventsAreDeferredOtherObjectsGoOnAndEachKeepsItsOrder` and `anEventFarBehindDeferredOnesIsTriedAgainAfterAPlatformFailure`. Both fail without the fix.
-`norDoInvocationsThatHaveWrittenAndWaitForAShardHoldUpOtherObjects` is expected to fail.
 
 ## Cost
 

@@ -13,7 +13,7 @@ They were expected to be short, so up to 64 started on each node, and shared the
 Once as many of a function's short turns have overstayed as there are cores, or twice what they are seen to get, `WorkerPool` holds its other short turns back, and starts
 them oldest first. Other functions pass them.
 
-**Still open:** the excess is accepted, and fails. Its cost is not known when it is accepted, 375 ms after it began. Pausing guests would need a change to both engines, and was not tried.
+The excess was still accepted, and failed, until [journal 481](481-calls-that-were-held-back-were-accepted.md).
 
 ## Test
 
@@ -23,3 +23,7 @@ timed out and 36 refusals. `InvocationAdmissionTest.noMoreOfABurstIsAdmittedThan
 ## Cost
 
 While a function's overlong turns fill a node's cores, its cheap calls wait there too.
+
+## What was tried against it
+
+The burst was run some ten times more. Every call had a definite outcome or a refusal. Holding back decides only when a turn runs, so it cannot change an answer.

@@ -13,7 +13,7 @@ A turn that waited for memory gave its core to the next new run, which took a pa
 While two of a function's turns wait for memory, `WorkerPool` does not begin its new runs, which hold none. With 16 held back, the node refuses new work. A first try allowed twelve to wait,
 and gave 52 successes and 295 timeouts.
 
-**Still open:** the first 200 are all accepted, since admission knows nothing of a function's memory. That is the known issue of [journal 334](334-a-burst-of-long-calls-all-timed-out.md).
+The first 200 were still all accepted. [Journal 481](481-calls-that-were-held-back-were-accepted.md) refuses those that stay held back.
 
 ## Test
 
@@ -22,3 +22,7 @@ and gave 52 successes and 295 timeouts.
 ## Cost
 
 A function's small calls wait on a node while two of its large ones wait for memory there.
+
+## What was tried against it
+
+By reading only: a run that is held back holds no memory, so those that wait for memory never wait for it. Nothing was found.

@@ -191,7 +191,7 @@ public final class InvocationService implements AutoCloseable {
                 new Forks(tasks),
                 reuse,
                 new CapturedOutputs(drafts));
-        reports = new Reports(transport, cluster.maps(), claims, tasks);
+        reports = new Reports(transport, cluster.maps(), claims, tasks, workers);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,

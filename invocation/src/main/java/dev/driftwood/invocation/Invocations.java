@@ -247,13 +247,18 @@ public final class Invocations {
         }
     }
 
-    /** Only running a function shows whether it needs an unavailable shard, and only until acceptance can it be refused. */
+    /**
+     * Only running a function shows whether it needs an unavailable shard, or is held back, and only until acceptance can it be
+     * refused.
+     */
     private boolean mayHaveToBeRefused(Request request) throws HomeUnreachable {
-        return breaker.isAnyOpen() && homes.find(request.getId()).isEmpty();
+        return (breaker.isAnyOpen() || host.isCrowdedBy(request.getCode().getHash())) && homes.find(request.getId()).isEmpty();
     }
 
     private InvocationReply refuse(Request request, Blocked obstacle) {
-        if (obstacle.getIsOverloaded()) {
+        if (obstacle.getWasHeldBack()) {
+            return overloaded();
+        } else if (obstacle.getIsOverloaded()) {
             return new InvocationReply.Refused(
                     Reason.OVERLOADED, "the disks that hold " + obstacle.getName() + " are too busy; try again later");
         }
@@ -266,8 +271,12 @@ public final class Invocations {
 
     private void startThenAccept(Send send, Deadline overdueAt) throws HomeUnreachable {
         host.startEarly(send.request());
-        if (!send.awaitClaim(overdueAt)) {
-            var _ = send.acceptFirst();
+        while (!send.awaitClaim(overdueAt)) {
+            boolean isHeldBack = host.isCrowdedBy(send.request().getCode().getHash());
+            if (!isHeldBack || Thread.currentThread().isInterrupted() || !send.deferOrRefuse()) {
+                var _ = send.acceptFirst();
+                return;
+            }
         }
     }
 

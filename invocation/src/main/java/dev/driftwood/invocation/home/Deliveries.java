@@ -15,7 +15,6 @@ import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.wire.DeliveryFailure;
 import dev.driftwood.store.wire.Event;
-import dev.driftwood.store.wire.Stage;
 import java.util.Optional;
 
 /**
@@ -123,6 +122,14 @@ final class Deliveries {
                 .build();
     }
 
+    /** The invocation waits for a shard, so its trigger may begin another in its place. */
+    void park(Entry unfinished) {
+        if (unfinished.getRequest().hasOrigin()) {
+            Origin origin = unfinished.getRequest().getOrigin();
+            Outbox.beside(homes).park(origin.getSubscription(), origin.getSerial());
+        }
+    }
+
     void end(Entry unfinished, EntryOrBuilder ended) {
         if (!unfinished.getRequest().hasOrigin()) {
             return;
@@ -135,7 +142,7 @@ final class Deliveries {
             return;
         }
         // Waiting for a shard that is down says nothing about the function, so it uses up no retry.
-        int retries = outbox.event(subscription, Stage.RUNNING, serial)
+        int retries = outbox.begun(subscription, serial)
                         .map(Event::getRetries)
                         .orElse(0)
                 + (unfinished.hasBlocked() ? 0 : 1);

@@ -6,7 +6,6 @@ import com.google.protobuf.Parser;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Intent;
@@ -75,12 +74,12 @@ class Entries {
         return activeEntries(counters()).map(Unfinished::of).toList();
     }
 
-    /** The key that each suspended invocation waits for, by its sequence number. */
-    Map<Long, KeyHash> suspended() {
-        Map<Long, KeyHash> awaited = new TreeMap<>();
+    /** What each suspended invocation waits for, by its sequence number. */
+    Map<Long, Suspension> suspended() {
+        Map<Long, Suspension> awaited = new TreeMap<>();
         suspendedEntries(counters())
                 .forEach(entry -> awaited.put(
-                        entry.getSequence(), new KeyHash(entry.getSuspension().getKeyHash())));
+                        entry.getSequence(), entry.getSuspension()));
         return awaited;
     }
 

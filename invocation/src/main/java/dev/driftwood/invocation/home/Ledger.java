@@ -190,7 +190,7 @@ final class Ledger {
                         .setEnding(first.getEnding());
                 yield finish((first.hasFinalWrite() ? finish.setFinalWrite(first.getFinalWrite()) : finish).build());
             }
-            case BLOCKED, KIND_NOT_SET -> DENIED;
+            case BLOCKED, HELD_BACK, KIND_NOT_SET -> DENIED;
         };
         return verdict(true, step.hasEntry() ? step.getEntry() : entry).toBuilder()
                 .setTookStep(step.getGranted())
@@ -282,6 +282,7 @@ final class Ledger {
             entries.putIntent(successor.getSequence(), step, intents.get(step));
         }
         entries.suspend(successor, Deliveries.waitAfter(closing));
+        deliveries.park(successor);
         return verdict(
                 true,
                 entries.end(
@@ -329,7 +330,8 @@ final class Ledger {
 
     private Verdict block(Command.Block block) {
         running(block.getSequence())
-                .ifPresent(entry -> entries.update(entry.toBuilder().setBlocked(block.getBlocked())));
+                .map(entry -> entries.update(entry.toBuilder().setBlocked(block.getBlocked())))
+                .ifPresent(deliveries::park);
         return DENIED;
     }
 
@@ -349,6 +351,7 @@ final class Ledger {
                         .setKeyHash(suspend.getKeyHash())
                         .setCostMicros(suspend.getCpuMicros() + REPLAY_OVERHEAD_MICROS)
                         .build()));
+        stalled.ifPresent(deliveries::park);
         return Verdict.newBuilder().setGranted(stalled.isPresent()).build();
     }
 

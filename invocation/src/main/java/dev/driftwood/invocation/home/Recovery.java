@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.invocation.wire.Suspension;
+import java.util.stream.Stream;
 import java.time.Instant;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
@@ -50,6 +52,10 @@ public final class Recovery {
     private static final Duration STALL = AGE_STEP.multipliedBy(4);
 
     private static final int MAX_IN_ONE_COMMAND = 20_000;
+
+    /** A successor's time has not begun, so thousands that wait for one shard can start a few at a time. */
+    static final int MAX_RUNNING_SUCCESSORS = 16;
+
     private static final Logger log = LoggerFactory.getLogger(Recovery.class);
 
     /** Where recovery's new attempts run. */
@@ -82,9 +88,9 @@ public final class Recovery {
             Executor tasks,
             LongSupplier nanoTime) {}
 
-    /** @param suspended the key that each suspended invocation waits for, by its sequence number */
+    /** @param suspended what each suspended invocation waits for, by its sequence number */
     private record State(
-            long index, HashRange range, Counters counters, List<Unfinished> active, Map<Long, KeyHash> suspended) {}
+            long index, HashRange range, Counters counters, List<Unfinished> active, Map<Long, Suspension> suspended) {}
 
     interface Task {
         void run() throws HomeUnreachable;
@@ -180,7 +186,7 @@ public final class Recovery {
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
             commitAges();
-            resumeThoseWhoseShardAnswers(state.suspended());
+            resumeThoseWhoseShardAnswers(state);
             state.active().forEach(invocation -> consider(invocation, state.counters()));
         }
     }
@@ -247,19 +253,29 @@ public final class Recovery {
         }
     }
 
-    private void resumeThoseWhoseShardAnswers(Map<Long, KeyHash> suspended) {
+    private void resumeThoseWhoseShardAnswers(State state) {
         if (isResuming) {
             return;
         }
-        List<Long> sequences = suspended.entrySet().stream()
-                .filter(waiting -> COMMITTING.contains(node.breaker().probe(waiting.getValue())))
-                .map(Map.Entry::getKey)
+        long successors = state.active().stream()
+                .filter(invocation -> invocation.isSuccessor() && invocation.blocked().isEmpty())
+                .count();
+        List<Long> sequences = Stream.concat(
+                        whoseShardAnswers(state, false),
+                        whoseShardAnswers(state, true).limit(Math.max(0, MAX_RUNNING_SUCCESSORS - successors)))
                 .limit(MAX_IN_ONE_COMMAND)
                 .toList();
         if (!sequences.isEmpty()) {
             isResuming = true;
             spawn(() -> node.homes().resume(home, sequences), () -> isResuming = false);
         }
+    }
+
+    private Stream<Long> whoseShardAnswers(State state, boolean precedesStart) {
+        return state.suspended().entrySet().stream()
+                .filter(waiting -> waiting.getValue().getPrecedesStart() == precedesStart)
+                .filter(waiting -> COMMITTING.contains(node.breaker().probe(new KeyHash(waiting.getValue().getKeyHash()))))
+                .map(Map.Entry::getKey);
     }
 
     private void commitAges() {

@@ -77,6 +77,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
                 && !isOnlySlow(invocation.blockedAt())
                 && invocation.isBlockedAtWrite()
                 && invocation.intents() > 0
+                // A trigger's gets a successor, and so leaves the room for suspensions to those of clients.
+                && !invocation.isTriggered()
                 && Ledger.maySuspendMore(counters)) {
             return Optional.of(() -> suspend(invocation, invocation.blockedAt()));
         } else if (lastWrite == Status.STARVED || (lastWrite == Status.ANSWERING && needsStarvedShard)) {

@@ -29,7 +29,8 @@ import java.util.function.Supplier;
  * after that. So a send that was refused, or that joined another, can never be accepted later.
  *
  * <p>If the attempt meets an unavailable shard before any of that, the gateway's one chance to propose is spent on a
- * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused.
+ * look-up instead. The send joins the id's invocation if there is one, and is otherwise refused. The same happens if the
+ * attempt is held back for seconds, behind others that cost far more than admission had expected. Until then it defers acceptance.
  */
 public final class Send {
     /** A send must be proposed to its home within this time of resolving its function, or its code might be collected. */
@@ -37,6 +38,11 @@ public final class Send {
 
     /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
     private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
+
+    /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
+    private static final Duration DEFERRAL = Duration.ofSeconds(1);
+
+    private static final Duration LATEST_DEFERRAL = LATEST_PROPOSAL.minus(DEFERRAL.multipliedBy(2));
 
     private final Homes homes;
 
@@ -50,6 +56,7 @@ public final class Send {
     private final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
     private volatile Optional<Blocked> obstacle = Optional.empty();
+    private volatile Duration deferredUntilAge = Duration.ZERO;
     private volatile Duration commitLatency = Duration.ZERO;
 
     /** @param age how long ago the client's request arrived, on a clock that runs on while this node is paused */
@@ -66,6 +73,9 @@ public final class Send {
 
     /** Has it accepted for an attempt that started early, unless that has been tried already. */
     public Acceptance claim(FirstStep first) {
+        if (first.hasHeldBack() && deferOrRefuse()) {
+            return Acceptance.newBuilder().setIsDeferred(true).build();
+        }
         boolean carriedStep = propose(first);
         try {
             Verdict answer = verdict();
@@ -80,6 +90,17 @@ public final class Send {
             // The client is told. If the send was accepted after all, its home will start it again.
         }
         return Acceptance.getDefaultInstance();
+    }
+
+    /** For a send whose attempt is held back. Returns true if its acceptance may wait, and otherwise withdraws it. */
+    public boolean deferOrRefuse() {
+        Duration now = age.get();
+        if (isProposed.get() || now.compareTo(LATEST_DEFERRAL) >= 0) {
+            withdraw(Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build());
+            return false;
+        }
+        deferredUntilAge = now.plus(DEFERRAL);
+        return true;
     }
 
     /** Makes sure that it is never accepted, unless that has been proposed already. */
@@ -99,8 +120,20 @@ public final class Send {
                 : Optional.empty();
     }
 
-    /** Waits for an attempt's claim to be answered, and returns whether it was. */
+    /** Waits for an attempt's claim to be answered, and returns whether it was. A deferral extends the deadline. */
     public boolean awaitClaim(Deadline deadline) {
+        awaitVerdict(deadline);
+        while (!verdict.isDone() && deferralLeft().isPositive() && !Thread.currentThread().isInterrupted()) {
+            awaitVerdict(Deadline.after(deferralLeft()));
+        }
+        return verdict.isDone();
+    }
+
+    private Duration deferralLeft() {
+        return deferredUntilAge.minus(age.get());
+    }
+
+    private void awaitVerdict(Deadline deadline) {
         try {
             verdict.get(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException _) {
@@ -108,7 +141,6 @@ public final class Send {
         } catch (ExecutionException | TimeoutException _) {
             // The verdict tells of a failure.
         }
-        return verdict.isDone();
     }
 
     /** How long home took to give its verdict. */

@@ -86,6 +86,10 @@ public final class Host implements Recovery.Runner {
         admission.forget(request);
     }
 
+    public boolean isCrowdedBy(String code) {
+        return reports.isCrowdedBy(code);
+    }
+
     public boolean admitQuestion() {
         return admission.admitQuestion();
     }

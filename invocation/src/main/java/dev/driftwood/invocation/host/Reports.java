@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 /**
  * Tells homes which attempts are alive on this node. All of a home's replicas hear it, so that a new leader knows at
  * once. Most invocations end before their first report is due, and cost nothing. One that started early has to claim its
- * acceptance first. A task of a fork tells its parent instead.
+ * acceptance first, or defer it while it is held back. A task of a fork tells its parent instead.
  */
 public final class Reports {
     static final Rpc<Numbers, Numbers> ALIVE =
@@ -40,11 +40,13 @@ public final class Reports {
     private final MapCache maps;
     private final Gateways gateways;
     private final TaskRunner tasks;
+    private final WorkerPool workers;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
-    public Reports(Transport transport, MapCache maps, Gateways gateways, TaskRunner tasks) {
+    public Reports(Transport transport, MapCache maps, Gateways gateways, TaskRunner tasks, WorkerPool workers) {
+        this.workers = workers;
         this.tasks = tasks;
         this.transport = transport;
         this.maps = maps;
@@ -65,13 +67,26 @@ public final class Reports {
         }
     }
 
+    /** Whether calls of the module with this hash fill this node, so that an attempt of one may be late to report. */
+    boolean isCrowdedBy(String code) {
+        return workers.crowding().codes().contains(code);
+    }
+
     public int attemptsHere() {
         return visits.size();
     }
 
     /** Call this a few times a second. It never waits. */
     public void send() {
-        visits.forEach(this::noteIfDue);
+        WorkerPool.Crowding crowding = workers.crowding();
+        for (Visit visit : visits) {
+            Attempt attempt = visit.attempt();
+            if (!crowding.holdsBack(attempt) || attempt.isAccepted() || attempt.task().isPresent()) {
+                noteIfDue(visit);
+            } else if (!visit.lodger().isCancelled()) {
+                Thread.startVirtualThread(() -> claim(visit, FirstStep.newBuilder().setHeldBack(true)));
+            }
+        }
 
         Map<NodeId, Numbers.Builder> reports = new HashMap<>();
         Function<NodeId, Numbers.Builder> reportTo =
@@ -112,17 +127,17 @@ public final class Reports {
         } else if (attempt.isAccepted()) {
             due.add(attempt.number());
         } else {
-            Thread.startVirtualThread(() -> claim(visit));
+            Thread.startVirtualThread(() -> claim(visit, FirstStep.newBuilder()));
         }
     }
 
     /** Its acceptance stands for the first report. */
-    private void claim(Visit visit) {
-        gateways.claim(visit.attempt().request(), FirstStep.getDefaultInstance())
+    private void claim(Visit visit, FirstStep.Builder first) {
+        gateways.claim(visit.attempt().request(), first.build())
                 .ifPresent(acceptance -> {
                     if (acceptance.hasNumber()) {
                         visit.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-                    } else {
+                    } else if (!acceptance.getIsDeferred()) {
                         visit.cancel();
                     }
                 });

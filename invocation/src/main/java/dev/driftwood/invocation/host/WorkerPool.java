@@ -1,5 +1,8 @@
 package dev.driftwood.invocation.host;
 
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
@@ -88,6 +91,7 @@ public final class WorkerPool implements Workers, Stalls {
 
     private static final class Turn {
         final Lane lane;
+        final Attempt attempt;
         final String code;
         final long dueAt;
         final long expectedNanos;
@@ -100,9 +104,10 @@ public final class WorkerPool implements Workers, Stalls {
         volatile long cpuBefore;
         volatile @Nullable Thread thread;
 
-        Turn(Lane lane, String code, long dueAt, long expectedNanos, Supplier<Step> guest) {
+        Turn(Lane lane, Attempt attempt, long dueAt, long expectedNanos, Supplier<Step> guest) {
             this.lane = lane;
-            this.code = code;
+            this.attempt = attempt;
+            code = attempt.journey().code();
             this.dueAt = dueAt;
             this.expectedNanos = expectedNanos;
             this.guest = guest;
@@ -139,7 +144,7 @@ public final class WorkerPool implements Workers, Stalls {
         Lane lane = rest.isShort() ? shortLane : longLane;
         var turn = new Turn(
                 lane,
-                attempt.journey().code(),
+                attempt,
                 attempt.journey().beganAtNanos() + allowedNanos,
                 rest.cpuNanos(),
                 guest);
@@ -213,18 +218,24 @@ public final class WorkerPool implements Workers, Stalls {
         return shortLane.running.stream().filter(turn -> turn.code.equals(code));
     }
 
-    /** How many more of the function's turns may overstay. It goes by what they get, since the cores may be shared. */
+    /** How many more of the function's short turns may overstay. */
     private int roomToOverstay(String code, long now) {
-        int overstayers = 0;
-        double coresUsed = 0;
+        List<Turn> overstayers = new ArrayList<>();
         for (Turn turn : shortLane.running) {
             if (turn.overstays(now) && turn.code.equals(code)) {
-                overstayers++;
-                coresUsed += (double) turn.cpuNanos() / (double) (now - turn.startedAt);
+                overstayers.add(turn);
             }
         }
-        long fitting = Math.round(OVERSTAYERS_ON_A_CORE * Math.min(cores, coresUsed));
-        return (int) Math.max(cores, fitting) - overstayers;
+        return mayOverstay(overstayers, now) - overstayers.size();
+    }
+
+    /** How many like these the cores can carry. It goes by what they get, since the cores may be shared. */
+    private int mayOverstay(List<Turn> overstayers, long now) {
+        double coresUsed = 0;
+        for (Turn turn : overstayers) {
+            coresUsed += (double) turn.cpuNanos() / (double) (now - turn.startedAt);
+        }
+        return (int) Math.max(cores, Math.round(OVERSTAYERS_ON_A_CORE * Math.min(cores, coresUsed)));
     }
 
     /** They go back one for each free place, so that the lane's queue never shows them to other functions. */
@@ -244,6 +255,36 @@ public final class WorkerPool implements Workers, Stalls {
             }
         });
         unbegunByCode.values().removeIf(PriorityQueue::isEmpty);
+    }
+
+    /**
+     * @param codes the functions whose calls need so much more CPU time or memory than was expected that they fill this node
+     * @param carried the attempts that are running, apart from the youngest, if more have started than the cores can carry
+     */
+    record Crowding(Set<String> codes, Set<Attempt> carried) {
+        boolean holdsBack(Attempt attempt) {
+            return codes.contains(attempt.journey().code()) && !carried.contains(attempt);
+        }
+    }
+
+    synchronized Crowding crowding() {
+        long now = System.nanoTime();
+        Set<String> codes = new HashSet<>(heldBackByCode.keySet());
+        codes.addAll(unbegunByCode.keySet());
+        List<Turn> running = new ArrayList<>(stalled);
+        running.addAll(shortLane.running);
+        running.addAll(longLane.running);
+        running.stream()
+                .filter(turn -> turn.overstays(now))
+                .collect(Collectors.groupingBy(turn -> turn.code))
+                .forEach((code, overstayers) -> {
+                    int fitting = mayOverstay(overstayers, now);
+                    if (overstayers.size() > fitting) {
+                        codes.add(code);
+                        overstayers.stream().sorted(BY_DUE).skip(fitting).forEach(running::remove);
+                    }
+                });
+        return new Crowding(codes, running.stream().map(turn -> turn.attempt).collect(Collectors.toSet()));
     }
 
     /** Whether few enough runs are held back for memory that the node may take more. */

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.trigger;
 
+import java.util.function.Predicate;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.outbox.OutboxView;
@@ -22,8 +23,11 @@ import java.util.Set;
 final class QueueCursor {
     static final int LOOK_AHEAD = 128;
 
-    /** Bounds the invocations that a trigger can leave unfinished in one home. */
+    /** Bounds the invocations that a trigger runs at once in one home. */
     static final int MAX_RUNNING = 16;
+
+    /** Bounds those that wait for a shard beside them, for each of which every replica keeps a little in memory. */
+    static final int MAX_PARKED = 1000;
 
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
     static final Duration LONGEST_BACKOFF = Duration.ofSeconds(2);
@@ -63,23 +67,26 @@ final class QueueCursor {
                 .map(event -> KeyHash.of(event.getObject()))
                 .filter(range::contains)
                 .toList();
-        if (running.size() >= MAX_RUNNING) {
+        long parked = outbox.count(subscription, Stage.PARKED);
+        if (running.size() >= MAX_RUNNING || parked >= MAX_PARKED) {
             return Optional.empty();
         }
-        return firstDue(outbox, range, running, now)
+        Predicate<KeyHash> isBegun =
+                object -> running.contains(object) || (parked > 0 && outbox.hasParked(subscription, object));
+        return firstDue(outbox, range, isBegun, now)
                 .or(() -> {
                     readAhead(outbox, now);
-                    return firstDue(outbox, range, running, now);
+                    return firstDue(outbox, range, isBegun, now);
                 })
                 .or(() -> bySerial.size() < LOOK_AHEAD
                         ? Optional.empty()
-                        : sweep.next(outbox, readThrough, event -> maySend(event, outbox, range, running), now));
+                        : sweep.next(outbox, readThrough, event -> maySend(event, outbox, range, isBegun), now));
     }
 
-    private boolean maySend(Event event, OutboxView outbox, HashRange range, List<KeyHash> running) {
+    private boolean maySend(Event event, OutboxView outbox, HashRange range, Predicate<KeyHash> isBegun) {
         KeyHash object = KeyHash.of(event.getObject());
         return range.contains(object)
-                && !running.contains(object)
+                && !isBegun.test(object)
                 && !beingSent.contains(event.getSerial())
                 && outbox.isFirstOfItsObject(subscription, event);
     }
@@ -105,12 +112,12 @@ final class QueueCursor {
         }
     }
 
-    private Optional<Event> firstDue(OutboxView outbox, HashRange range, List<KeyHash> running, long now) {
-        Set<KeyHash> busy = new HashSet<>(running);
+    private Optional<Event> firstDue(OutboxView outbox, HashRange range, Predicate<KeyHash> isBegun, long now) {
+        Set<KeyHash> busy = new HashSet<>();
         for (var rows = bySerial.entrySet().iterator(); rows.hasNext(); ) {
             var row = rows.next();
             Pending pending = row.getValue();
-            if (beingSent.contains(row.getKey()) || now - pending.dueNanos < 0 || busy.contains(pending.object)) {
+            if (beingSent.contains(row.getKey()) || now - pending.dueNanos < 0 || busy.contains(pending.object) || isBegun.test(pending.object)) {
                 busy.add(pending.object);
                 continue;
             }

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import java.util.ArrayDeque;
@@ -137,6 +138,21 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
 
         assertThat(homes.find("id").orElseThrow().hasEnding()).isTrue();
         assertThat(started).hasSizeLessThanOrEqualTo(RecoveryPolicy.MAX_ATTEMPTS);
+    }
+
+    @Test
+    void successorsStartAFewAtATime() throws Exception {
+        var entries = new Entries.Editor(table);
+        for (int i = 0; i < 100; i++) {
+            var successor = Entry.newBuilder().setAttempts(1);
+            successor.getRequestBuilder().setId("id" + i).getOriginBuilder().getInheritanceBuilder().setPredecessors(1);
+            Entry added = entries.add(successor);
+            entries.suspend(added, Deliveries.waitAfter(added));
+        }
+
+        reviewFor(Duration.ofSeconds(2));
+
+        assertThat(started).hasSize(Recovery.MAX_RUNNING_SUCCESSORS);
     }
 
     private InvocationNumber accept(String id) throws HomeUnreachable {

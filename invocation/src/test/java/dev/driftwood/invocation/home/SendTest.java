@@ -39,6 +39,7 @@ class SendTest {
             .setEnding(Ending.getDefaultInstance())
             .setFinalWrite(FinalWrite.newBuilder().setKey(OUTPUT))
             .build();
+    private static final FirstStep HELD_BACK = FirstStep.newBuilder().setHeldBack(true).build();
 
     private final Home home = new Home();
     private final Homes homes = new Homes(home);
@@ -166,6 +167,32 @@ class SendTest {
 
         assertThat(writes).isZero();
         assertThat(send.mayBeRunning()).isFalse();
+    }
+
+    @Test
+    void aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted() throws HomeUnreachable {
+        Send send = send("id", NOON);
+        assertThat(send.claim(HELD_BACK).getIsDeferred()).isTrue();
+        now = now.plusSeconds(3);
+
+        assertThat(send.claim(HELD_BACK).getIsDeferred()).isFalse();
+        send.claim(WHOLE_CALL);
+
+        assertThat(send.obstacle().orElseThrow().getIsOverloaded()).isTrue();
+        assertThat(send.verdict().hasEntry()).isFalse();
+        assertThat(home.proposals).isEmpty();
+    }
+
+    @Test
+    void oneThatStartsInTimeIsAcceptedAndIsNotRefusedIfItIsHeldBackAgain() {
+        Send send = send("id", NOON);
+        send.claim(HELD_BACK);
+        now = now.plusSeconds(2);
+        assertThat(send.claim(FirstStep.getDefaultInstance()).hasNumber()).isTrue();
+        now = now.plusSeconds(2);
+
+        assertThat(send.claim(HELD_BACK).hasNumber()).isTrue();
+        assertThat(send.obstacle()).isEmpty();
     }
 
     @Test

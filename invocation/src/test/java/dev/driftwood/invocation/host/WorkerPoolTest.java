@@ -74,6 +74,7 @@ class WorkerPoolTest {
         // It is due after all of those, so it starts only once each has started or has been held back.
         var _ = runAnotherFunction();
         assertThat(started.availablePermits()).isLessThan(callers.size());
+        assertThat(pool.crowding().codes()).containsExactly("");
 
         end.complete(Step.Abandoned.CANCELLED);
         started.acquireUninterruptibly(callers.size());
@@ -167,6 +168,8 @@ class WorkerPoolTest {
 
             assertThat(pool.hasRoomToWait()).isFalse();
             assertThat(started.availablePermits()).isZero();
+            assertThat(pool.crowding().holdsBack(attempt(Duration.ofSeconds(5)))).isTrue();
+            assertThat(pool.crowding().carried()).hasSize(2);
             assertThat(runAnotherFunction()).isNotNull();
 
             end.complete(Step.Abandoned.CANCELLED);

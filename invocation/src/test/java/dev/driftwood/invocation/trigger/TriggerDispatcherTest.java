@@ -29,7 +29,6 @@ import dev.driftwood.store.wire.OutboxCommand;
 import dev.driftwood.store.wire.OutboxQuery;
 import dev.driftwood.store.wire.OutboxReport;
 import dev.driftwood.store.wire.OutboxResult;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -134,7 +133,6 @@ class TriggerDispatcherTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Sixteen half-done invocations stop a trigger in a shard", with = "events that were sent")
     void norDoInvocationsThatHaveWrittenAndWaitForAShardHoldUpOtherObjects() {
         IntStream.range(0, QueueCursor.MAX_RUNNING).forEach(key -> write("box/midway" + key, 1));
         write("box/fine", 1);
@@ -149,6 +147,44 @@ class TriggerDispatcherTest {
         runFor(Duration.ofSeconds(10));
 
         assertThat(sent).as("events that were sent").contains("1:box/fine");
+    }
+
+    @Test
+    void anObjectsNextEventWaitsForItsBlockedInvocationWhileOtherObjectsGoOn() {
+        IntStream.range(0, 400).forEach(key -> write("box/midway" + key % 200, 1));
+        write("box/fine", 1);
+        List<Entry> blocked = new ArrayList<>();
+        onSend = (subscription, event) -> event.getObject().equals("box/fine")
+                ? succeed(accept(subscription, event))
+                : block(accept(subscription, event), blocked);
+        runFor(Duration.ofSeconds(10));
+        assertThat(sent).hasSize(201).doesNotHaveDuplicates();
+        assertThat(backlog(1).getRunning()).isEqualTo(200);
+        Event next = Event.newBuilder().setSerial(201).setObject("box/midway0").setVersion(201).build();
+        assertThat(accept(1, next).hasRequest()).as("a rival dispatcher's send is accepted").isFalse();
+
+        blocked.forEach(entry -> commit(Command.newBuilder().setFinish(Command.Finish.newBuilder().setSequence(entry.getSequence()).setStep(1))));
+        onSend = (subscription, event) -> succeed(accept(subscription, event));
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(sent).hasSize(401);
+        assertThat(report().getBacklogsList()).isEmpty();
+    }
+
+    @Test
+    void theInvocationsThatWaitForAShardAreBounded() {
+        IntStream.range(0, QueueCursor.MAX_PARKED + 100).forEach(key -> write("box/" + key, 1));
+        onSend = (subscription, event) -> block(accept(subscription, event), new ArrayList<>());
+        runFor(Duration.ofSeconds(10));
+
+        assertThat(backlog(1).getRunning()).isEqualTo(QueueCursor.MAX_PARKED);
+    }
+
+    private Result block(Entry entry, List<Entry> blocked) {
+        intend(entry.getSequence(), List.of("out/log"));
+        commit(Command.newBuilder().setBlock(Command.Block.newBuilder().setSequence(entry.getSequence())));
+        blocked.add(entry);
+        return Result.TAKEN;
     }
 
     @Test

@@ -27,6 +27,8 @@ import java.util.function.Consumer;
  *              |_______redrive_____ FAILED
  * </pre>
  *
+ * A running event may be PARKED, and ends from there in the same ways. That only keeps it out of scans of the running ones.
+ *
  * <h2>Why each version is delivered once</h2>
  *
  * <ol>
@@ -102,6 +104,7 @@ public final class Outbox extends OutboxView {
     public boolean begin(long subscription, long serial, String object, long version) {
         Optional<Event> waiting = event(subscription, Stage.WAITING, serial)
                 .filter(event -> event.getObject().equals(object) && event.getVersion() == version)
+                .filter(_ -> !hasParked(subscription, KeyHash.of(object)))
                 .filter(_ -> events(subscription, Stage.RUNNING, 0)
                         .noneMatch(other -> other.getObject().equals(object)));
         waiting.ifPresent(event -> {
@@ -111,22 +114,34 @@ public final class Outbox extends OutboxView {
         return waiting.isPresent();
     }
 
+    /** It does nothing unless the event is running. */
+    public void park(long subscription, long serial) {
+        move(subscription, Stage.RUNNING, serial, event -> {
+            insert(subscription, Stage.PARKED, event);
+            table.put(parkedKey(subscription, KeyHash.of(event.getObject())), ByteString.EMPTY);
+        });
+    }
+
     /** This and the other ends of a delivery do nothing if the event has been purged meanwhile. */
     public void complete(long subscription, long serial) {
-        move(subscription, Stage.RUNNING, serial, _ -> {});
+        end(subscription, serial, _ -> {});
     }
 
     /** Puts the event behind those that are waiting. */
     public void retry(long subscription, long serial, int retries) {
-        move(
+        end(
                 subscription,
-                Stage.RUNNING,
                 serial,
                 event -> append(subscription, Stage.WAITING, event.toBuilder().setRetries(retries)));
     }
 
     public void fail(long subscription, long serial, DeliveryFailure failure) {
-        move(subscription, Stage.RUNNING, serial, event -> appendFailed(subscription, event, failure));
+        end(subscription, serial, event -> appendFailed(subscription, event, failure));
+    }
+
+    private void end(long subscription, long serial, Consumer<Event> next) {
+        move(subscription, Stage.RUNNING, serial, next);
+        move(subscription, Stage.PARKED, serial, next);
     }
 
     OutboxResult match(OutboxCommand.Match match) {
@@ -271,6 +286,9 @@ public final class Outbox extends OutboxView {
             if (lastWaiting(subscription, object) == serial) {
                 table.delete(lastWaitingKey(subscription, object));
             }
+        } else if (stage == Stage.PARKED) {
+            String object = event(subscription, stage, serial).orElseThrow().getObject();
+            table.delete(parkedKey(subscription, KeyHash.of(object)));
         }
         table.delete(eventKey(subscription, stage, serial));
         EventQueue.Builder queue = queue(subscription).toBuilder();

@@ -25,6 +25,7 @@ import java.util.stream.StreamSupport;
  *   'q' | subscription:8                         EventQueue
  *   'e' | subscription:8 | stage:1 | serial:8    Event
  *   'l' | subscription:8 | key hash:8            serial:8, of the object's last waiting event
+ *   'p' | subscription:8 | key hash:8            nothing, while an event of the object is parked
  * </pre>
  *
  * For a while after a split, it also shows the other half's events.
@@ -32,10 +33,11 @@ import java.util.stream.StreamSupport;
 public class OutboxView {
     static final ByteString STATE = ByteString.copyFromUtf8("s");
     static final ByteString EVENTS = ByteString.copyFromUtf8("e");
-    static final List<Stage> STAGES = List.of(Stage.WAITING, Stage.RUNNING, Stage.FAILED);
+    static final List<Stage> STAGES = List.of(Stage.WAITING, Stage.RUNNING, Stage.FAILED, Stage.PARKED);
     private static final ByteString QUEUES = ByteString.copyFromUtf8("q");
 
     private static final ByteString LAST_WAITING = ByteString.copyFromUtf8("l");
+    private static final ByteString PARKED = ByteString.copyFromUtf8("p");
 
     private final TableView view;
 
@@ -73,6 +75,19 @@ public class OutboxView {
                 : scan(subscription, stage, Math.max(after + 1, extent.getHead()));
     }
 
+    /** The event, if its delivery has begun and has not ended. */
+    public Optional<Event> begun(long subscription, long serial) {
+        return event(subscription, Stage.RUNNING, serial).or(() -> event(subscription, Stage.PARKED, serial));
+    }
+
+    public long count(long subscription, Stage stage) {
+        return queue(subscription).getStages(stage.getNumber()).getCount();
+    }
+
+    public boolean hasParked(long subscription, KeyHash object) {
+        return view.get(parkedKey(subscription, object)).isPresent();
+    }
+
     /** Whether no earlier event of the same object is waiting. */
     public boolean isFirstOfItsObject(long subscription, Event waiting) {
         return waiting.getBehind() == 0
@@ -87,7 +102,7 @@ public class OutboxView {
 
     private Backlog describe(EventQueue queue) {
         long subscription = queue.getSubscription();
-        long oldestMillis = Stream.of(Stage.WAITING, Stage.RUNNING)
+        long oldestMillis = Stream.of(Stage.WAITING, Stage.RUNNING, Stage.PARKED)
                 .flatMap(stage -> event(
                         subscription, stage, queue.getStages(stage.getNumber()).getHead())
                         .stream())
@@ -97,7 +112,7 @@ public class OutboxView {
         return Backlog.newBuilder()
                 .setSubscription(subscription)
                 .setWaiting(queue.getStages(Stage.WAITING_VALUE).getCount())
-                .setRunning(queue.getStages(Stage.RUNNING_VALUE).getCount())
+                .setRunning(queue.getStages(Stage.RUNNING_VALUE).getCount() + queue.getStages(Stage.PARKED_VALUE).getCount())
                 .setFailed(queue.getStages(Stage.FAILED_VALUE).getCount())
                 .setDroppedFailures(queue.getDroppedFailures())
                 .setOldestMillis(oldestMillis)
@@ -132,6 +147,10 @@ public class OutboxView {
         return LAST_WAITING
                 .concat(number(subscription))
                 .concat(number(KeyHash.of(object).value()));
+    }
+
+    static ByteString parkedKey(long subscription, KeyHash object) {
+        return PARKED.concat(number(subscription)).concat(number(object.value()));
     }
 
     static ByteString number(long value) {

@@ -1,0 +1,29 @@
+# 481. Calls that were held back were accepted, and timed out
+
+## How it showed
+
+[Journal 334](334-a-burst-of-long-calls-all-timed-out.md) left it open. Of 120 calls of 3 s to a function that is usually cheap, 12 succeeded, 36 were refused, and 72 were accepted and timed out.
+
+## Cause
+
+A call was accepted about half a second after it arrived, even if its node knew by then that it was held back behind others and had not started.
+
+## Fix
+
+While a function's overlong turns, or its waits for memory, fill a node, only those of its calls that the cores can carry are accepted. Each other one tells its gateway to wait, and the
+gateway also looks at its own node. One that is still held back after 3 s is refused with 429. It has only read, so that is safe. Async sends of such a function start early too.
+
+A first try deferred only the turns in the queue of those held back. It left up to 33 timeouts, because other calls were not in that queue when their acceptance fell due.
+
+**Still open:** async calls that arrive before any has run for long enough to show its cost, and calls whose writes are unexpectedly many. Both are accepted before anything shows. The first would need every async
+reply to wait for its function to run, and was not built.
+
+## Test
+
+`SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. They use new messages, so they cannot run without the fix.
+The first reproduction now gave 12 successes, 108 refusals and no timeout, three times in a row, with three nodes on four cores. The flood with deep stacks was not run again.
+`InvocationAdmissionTest.noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap` stands for the async calls, and is expected to fail.
+
+## Cost
+
+Such a refusal takes 3 s, and a burst that needs more than that is refused though it might have ended in time: the cores had the time for over 20 of those calls. `FirstStep`, `Blocked` and `Acceptance` have a new field.
