@@ -1,6 +1,5 @@
 package dev.driftwood.invocation;
 
-import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
@@ -28,6 +27,7 @@ import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.invocation.host.BacklogLimiter;
+import dev.driftwood.invocation.host.BootTime;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.GuestCopier;

@@ -252,7 +252,8 @@ public final class Invocations {
      * refused.
      */
     private boolean mayHaveToBeRefused(Request request) throws HomeUnreachable {
-        return (breaker.isAnyOpen() || host.isCrowdedBy(request.getCode().getHash())) && homes.find(request.getId()).isEmpty();
+        return (breaker.isAnyOpen() || host.isCrowdedBy(request.getCode().getHash()))
+                && homes.find(request.getId()).isEmpty();
     }
 
     private InvocationReply refuse(Request request, Blocked obstacle) {

@@ -3,8 +3,8 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Send;
 import dev.driftwood.invocation.wire.FunctionRecord;

@@ -142,10 +142,8 @@ final class Deliveries {
             return;
         }
         // Waiting for a shard that is down says nothing about the function, so it uses up no retry.
-        int retries = outbox.begun(subscription, serial)
-                        .map(Event::getRetries)
-                        .orElse(0)
-                + (unfinished.hasBlocked() ? 0 : 1);
+        int retries =
+                outbox.begun(subscription, serial).map(Event::getRetries).orElse(0) + (unfinished.hasBlocked() ? 0 : 1);
         if (!ended.getEnding().getFault().getOfFunction() && ended.getWritesCount() == 0 && retries <= MAX_RETRIES) {
             outbox.retry(subscription, serial, retries);
         } else {

@@ -77,9 +77,7 @@ class Entries {
     /** What each suspended invocation waits for, by its sequence number. */
     Map<Long, Suspension> suspended() {
         Map<Long, Suspension> awaited = new TreeMap<>();
-        suspendedEntries(counters())
-                .forEach(entry -> awaited.put(
-                        entry.getSequence(), entry.getSuspension()));
+        suspendedEntries(counters()).forEach(entry -> awaited.put(entry.getSequence(), entry.getSuspension()));
         return awaited;
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
@@ -26,6 +25,7 @@ import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.WriteResult;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -226,7 +226,8 @@ public final class Homes {
         var retry = Command.Retry.newBuilder()
                 .setSequence(number.sequence())
                 .setAttempt(attempt)
-                .setExcused(excused).setBootMillis(bootedAt.toEpochMilli());
+                .setExcused(excused)
+                .setBootMillis(bootedAt.toEpochMilli());
         return commit(number, Command.newBuilder().setRetry(retry));
     }
 

@@ -1,8 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.invocation.wire.Suspension;
-import java.util.stream.Stream;
-import java.time.Instant;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
@@ -12,9 +9,11 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Entry;
+import dev.driftwood.invocation.wire.Suspension;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -258,7 +258,8 @@ public final class Recovery {
             return;
         }
         long successors = state.active().stream()
-                .filter(invocation -> invocation.isSuccessor() && invocation.blocked().isEmpty())
+                .filter(invocation ->
+                        invocation.isSuccessor() && invocation.blocked().isEmpty())
                 .count();
         List<Long> sequences = Stream.concat(
                         whoseShardAnswers(state, false),
@@ -274,7 +275,8 @@ public final class Recovery {
     private Stream<Long> whoseShardAnswers(State state, boolean precedesStart) {
         return state.suspended().entrySet().stream()
                 .filter(waiting -> waiting.getValue().getPrecedesStart() == precedesStart)
-                .filter(waiting -> COMMITTING.contains(node.breaker().probe(new KeyHash(waiting.getValue().getKeyHash()))))
+                .filter(waiting -> COMMITTING.contains(
+                        node.breaker().probe(new KeyHash(waiting.getValue().getKeyHash()))))
                 .map(Map.Entry::getKey);
     }
 

@@ -96,7 +96,10 @@ public final class Send {
     public boolean deferOrRefuse() {
         Duration now = age.get();
         if (isProposed.get() || now.compareTo(LATEST_DEFERRAL) >= 0) {
-            withdraw(Blocked.newBuilder().setIsOverloaded(true).setWasHeldBack(true).build());
+            withdraw(Blocked.newBuilder()
+                    .setIsOverloaded(true)
+                    .setWasHeldBack(true)
+                    .build());
             return false;
         }
         deferredUntilAge = now.plus(DEFERRAL);
@@ -123,7 +126,9 @@ public final class Send {
     /** Waits for an attempt's claim to be answered, and returns whether it was. A deferral extends the deadline. */
     public boolean awaitClaim(Deadline deadline) {
         awaitVerdict(deadline);
-        while (!verdict.isDone() && deferralLeft().isPositive() && !Thread.currentThread().isInterrupted()) {
+        while (!verdict.isDone()
+                && deferralLeft().isPositive()
+                && !Thread.currentThread().isInterrupted()) {
             awaitVerdict(Deadline.after(deferralLeft()));
         }
         return verdict.isDone();

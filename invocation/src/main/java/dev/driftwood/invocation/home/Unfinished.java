@@ -1,11 +1,11 @@
 package dev.driftwood.invocation.home;
 
-import java.time.Instant;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 
 /**

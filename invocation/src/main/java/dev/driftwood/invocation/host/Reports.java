@@ -81,10 +81,13 @@ public final class Reports {
         WorkerPool.Crowding crowding = workers.crowding();
         for (Visit visit : visits) {
             Attempt attempt = visit.attempt();
-            if (!crowding.holdsBack(attempt) || attempt.isAccepted() || attempt.task().isPresent()) {
+            if (!crowding.holdsBack(attempt)
+                    || attempt.isAccepted()
+                    || attempt.task().isPresent()) {
                 noteIfDue(visit);
             } else if (!visit.lodger().isCancelled()) {
-                Thread.startVirtualThread(() -> claim(visit, FirstStep.newBuilder().setHeldBack(true)));
+                Thread.startVirtualThread(
+                        () -> claim(visit, FirstStep.newBuilder().setHeldBack(true)));
             }
         }
 
@@ -133,14 +136,13 @@ public final class Reports {
 
     /** Its acceptance stands for the first report. */
     private void claim(Visit visit, FirstStep.Builder first) {
-        gateways.claim(visit.attempt().request(), first.build())
-                .ifPresent(acceptance -> {
-                    if (acceptance.hasNumber()) {
-                        visit.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
-                    } else if (!acceptance.getIsDeferred()) {
-                        visit.cancel();
-                    }
-                });
+        gateways.claim(visit.attempt().request(), first.build()).ifPresent(acceptance -> {
+            if (acceptance.hasNumber()) {
+                visit.attempt().acceptedAs(InvocationNumber.of(acceptance.getNumber()));
+            } else if (!acceptance.getIsDeferred()) {
+                visit.cancel();
+            }
+        });
     }
 
     private void send(NodeId holder, Numbers report) {

@@ -1,8 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.GuestThread;
 import dev.driftwood.continuation.Step;
@@ -18,18 +15,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,15 +139,11 @@ public final class WorkerPool implements Workers, Stalls {
     public Step run(Attempt attempt, Supplier<Step> guest) {
         Forecast rest = attempt.journey().forecast();
         long cpuNanos = attempt.journey().cpuNanos() + rest.cpuNanos();
-        long allowedNanos =
-                attempt.journey().isAwaited() || attempt.finishesWrites() ? 0 : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
+        long allowedNanos = attempt.journey().isAwaited() || attempt.finishesWrites()
+                ? 0
+                : Math.max(DUE_AFTER.toNanos(), DUE_AFTER_CPU_TIMES * cpuNanos);
         Lane lane = rest.isShort() ? shortLane : longLane;
-        var turn = new Turn(
-                lane,
-                attempt,
-                attempt.journey().beganAtNanos() + allowedNanos,
-                rest.cpuNanos(),
-                guest);
+        var turn = new Turn(lane, attempt, attempt.journey().beganAtNanos() + allowedNanos, rest.cpuNanos(), guest);
         turn.holdsNoMemory = attempt.lodger().map(Lodger::holdsNothing).orElse(false)
                 && attempt.journey().cpuNanos() == 0;
         if (attempt.journey().leg().kind() != Leg.Kind.READ) {

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.trigger;
 
-import java.util.function.Predicate;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.outbox.OutboxView;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A dispatcher's place in one trigger's queue in one shard. It remembers a bounded number of events at the head, and the rest
@@ -117,7 +117,10 @@ final class QueueCursor {
         for (var rows = bySerial.entrySet().iterator(); rows.hasNext(); ) {
             var row = rows.next();
             Pending pending = row.getValue();
-            if (beingSent.contains(row.getKey()) || now - pending.dueNanos < 0 || busy.contains(pending.object) || isBegun.test(pending.object)) {
+            if (beingSent.contains(row.getKey())
+                    || now - pending.dueNanos < 0
+                    || busy.contains(pending.object)
+                    || isBegun.test(pending.object)) {
                 busy.add(pending.object);
                 continue;
             }

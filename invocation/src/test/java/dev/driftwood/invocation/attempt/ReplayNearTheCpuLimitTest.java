@@ -2,7 +2,6 @@ package dev.driftwood.invocation.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Condition;
@@ -30,6 +29,7 @@ import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,6 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -38,6 +37,7 @@ import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -289,7 +289,8 @@ class ClosingTest {
                 closing,
                 LookUps.breakerOfOneHealthyShard(),
                 idle,
-                new RetryPace(1, now::get), Instant.EPOCH,
+                new RetryPace(1, now::get),
+                Instant.EPOCH,
                 _ -> {},
                 Runnable::run,
                 now::get);

@@ -1,22 +1,22 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.balance.FirstMap;
-import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.cluster.map.Role;
-import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.Member;
-import java.util.Set;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.balance.FirstMap;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.Address;
+import java.util.List;
+import java.util.Set;
 
 /** One table that is the home of every invocation. */
 public final class MemoryHome implements GroupCalls {

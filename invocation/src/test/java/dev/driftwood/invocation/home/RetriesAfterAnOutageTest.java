@@ -2,12 +2,6 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.invocation.wire.Entry;
-import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -18,21 +12,27 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.TableView;
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
@@ -145,7 +145,12 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
         var entries = new Entries.Editor(table);
         for (int i = 0; i < 100; i++) {
             var successor = Entry.newBuilder().setAttempts(1);
-            successor.getRequestBuilder().setId("id" + i).getOriginBuilder().getInheritanceBuilder().setPredecessors(1);
+            successor
+                    .getRequestBuilder()
+                    .setId("id" + i)
+                    .getOriginBuilder()
+                    .getInheritanceBuilder()
+                    .setPredecessors(1);
             Entry added = entries.add(successor);
             entries.suspend(added, Deliveries.waitAfter(added));
         }

@@ -3,13 +3,10 @@ package dev.driftwood.invocation.home;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.driftwood.testing.ExpectedToFail;
-import dev.driftwood.cluster.consensus.Era;
-import java.util.stream.IntStream;
-import java.util.function.IntConsumer;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;
@@ -23,10 +20,13 @@ import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FinalWrite;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +39,8 @@ class SendTest {
             .setEnding(Ending.getDefaultInstance())
             .setFinalWrite(FinalWrite.newBuilder().setKey(OUTPUT))
             .build();
-    private static final FirstStep HELD_BACK = FirstStep.newBuilder().setHeldBack(true).build();
+    private static final FirstStep HELD_BACK =
+            FirstStep.newBuilder().setHeldBack(true).build();
 
     private final Home home = new Home();
     private final Homes homes = new Homes(home);
@@ -134,12 +135,16 @@ class SendTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "After a revival, an invocation that was lost writes again if it is resent", with = "writes")
+    @ExpectedToFail(
+            issue = "After a revival, an invocation that was lost writes again if it is resent",
+            with = "writes")
     void anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain() {
         send("id", NOON).claim(WHOLE_CALL);
         home.reviveFromAReplicaThatSawNothing();
 
-        assertThat(send("never-sent", NOON).claim(FirstStep.getDefaultInstance()).hasNumber())
+        assertThat(send("never-sent", NOON)
+                        .claim(FirstStep.getDefaultInstance())
+                        .hasNumber())
                 .isTrue();
         send("id", NOON + 1).claim(WHOLE_CALL);
 

@@ -57,7 +57,9 @@ class InvocationAdmissionTest {
 
     /** Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. An async one that is admitted is accepted. */
     @Test
-    @ExpectedToFail(issue = "A burst of async calls that cost far more than expected is accepted", with = "calls admitted")
+    @ExpectedToFail(
+            issue = "A burst of async calls that cost far more than expected is accepted",
+            with = "calls admitted")
     void noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap() {
         learn(0);
 

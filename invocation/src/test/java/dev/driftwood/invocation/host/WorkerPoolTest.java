@@ -2,7 +2,6 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.attempt.Attempt;
@@ -12,6 +11,7 @@ import dev.driftwood.invocation.placement.Forecast;
 import dev.driftwood.invocation.placement.Habits;
 import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import java.nio.file.Path;
@@ -168,7 +168,8 @@ class WorkerPoolTest {
 
             assertThat(pool.hasRoomToWait()).isFalse();
             assertThat(started.availablePermits()).isZero();
-            assertThat(pool.crowding().holdsBack(attempt(Duration.ofSeconds(5)))).isTrue();
+            assertThat(pool.crowding().holdsBack(attempt(Duration.ofSeconds(5))))
+                    .isTrue();
             assertThat(pool.crowding().carried()).hasSize(2);
             assertThat(runAnotherFunction()).isNotNull();
 

@@ -119,7 +119,8 @@ final class SimulatedNode implements Recovery.Runner {
                 closing,
                 breaker,
                 this,
-                new RetryPace(SimulatedCores.COUNT, world.time::now), world.bootedAt,
+                new RetryPace(SimulatedCores.COUNT, world.time::now),
+                world.bootedAt,
                 _ -> {},
                 tasks,
                 world.time::now);

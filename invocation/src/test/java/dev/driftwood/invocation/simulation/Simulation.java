@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.simulation;
 
-import java.time.Instant;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Allowance;
 import dev.driftwood.invocation.wire.Code;
@@ -8,6 +7,7 @@ import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskReport;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -160,10 +160,19 @@ class TriggerDispatcherTest {
         runFor(Duration.ofSeconds(10));
         assertThat(sent).hasSize(201).doesNotHaveDuplicates();
         assertThat(backlog(1).getRunning()).isEqualTo(200);
-        Event next = Event.newBuilder().setSerial(201).setObject("box/midway0").setVersion(201).build();
-        assertThat(accept(1, next).hasRequest()).as("a rival dispatcher's send is accepted").isFalse();
+        Event next = Event.newBuilder()
+                .setSerial(201)
+                .setObject("box/midway0")
+                .setVersion(201)
+                .build();
+        assertThat(accept(1, next).hasRequest())
+                .as("a rival dispatcher's send is accepted")
+                .isFalse();
 
-        blocked.forEach(entry -> commit(Command.newBuilder().setFinish(Command.Finish.newBuilder().setSequence(entry.getSequence()).setStep(1))));
+        blocked.forEach(entry -> commit(Command.newBuilder()
+                .setFinish(Command.Finish.newBuilder()
+                        .setSequence(entry.getSequence())
+                        .setStep(1))));
         onSend = (subscription, event) -> succeed(accept(subscription, event));
         runFor(Duration.ofSeconds(10));
 
