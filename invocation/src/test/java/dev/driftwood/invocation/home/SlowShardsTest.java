@@ -2,6 +2,7 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -56,7 +57,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
                     new Closing(homes, store),
                     breaker,
                     this,
-                    new RetryPace(2, () -> now),
+                    new RetryPace(2, () -> now), Instant.EPOCH,
                     _ -> {},
                     Runnable::run,
                     () -> now));
