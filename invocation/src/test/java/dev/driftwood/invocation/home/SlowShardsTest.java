@@ -2,7 +2,6 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -30,6 +29,7 @@ import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.WriteResult;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,8 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
                     new Closing(homes, store),
                     breaker,
                     this,
-                    new RetryPace(2, () -> now), Instant.EPOCH,
+                    new RetryPace(2, () -> now),
+                    Instant.EPOCH,
                     _ -> {},
                     Runnable::run,
                     () -> now));
