@@ -13,13 +13,11 @@ Only our own reader of scans had those tolerances. These kinds go to libjpeg, wh
 `jpeg_source.c` takes over at the end of each of libjpeg's scans. It passes over filler by the rules of [journal 265](265-a-jpeg-whose-tail-is-zeros.md), and
 supplies a missing end marker once every coefficient has come. A skipped scan that reaches the end of the file is read in full.
 
-**Still open:** over 64 bytes of filler that is not zeros. In an ordinary JPEG we tell that from damage by decoding it and looking at the last
-byte's padding. libjpeg keeps its position in bits to itself, and we found no other test that would not let damage through.
+Over 64 bytes of filler that is not zeros [took a second fix](460-long-filler-got-jpegs-refused.md).
 
 ## Test
 
 `UnusualPicturesTest.harmlessDamageChangesNothingInAnyKindOfJpeg`. It fails with the old modules. The first reproduction now succeeds for all four kinds.
-`longFillerOfTextChangesNothingInAJpegOfRgb` is expected to fail.
 
 ## Cost
 
@@ -28,4 +26,7 @@ lacks only its last few bytes may pass for one that lacks its end marker.
 
 ## What was tried against it
 
-A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none. No new picture was run.
+A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none.
+
+A third reader gave ten kinds of JPEG four kinds of long filler, which [was refused](460-long-filler-got-jpegs-refused.md). Of 24 arithmetic JPEGs with 4 to 60 bytes of text as filler,
+the 12 with a flat bottom were refused, 11 came out right, and one came out changed.

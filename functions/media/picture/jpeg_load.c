@@ -55,13 +55,15 @@ static colour_transform *transform_of(j_decompress_ptr jpeg, const reader *sourc
 }
 
 // Returns false if it must be done again, with `reads_all`.
-static bool decode_plain(j_decompress_ptr jpeg, const reader *source, decoding *decoding, bool reads_all) {
+static bool decode_plain(jpeg_file *file, const reader *source, decoding *decoding, bool reads_all) {
+  j_decompress_ptr jpeg = &file->jpeg;
   jpeg_scan *scan = dw_alloc(sizeof *scan);
   scan->jpeg = jpeg;
   scan->source = source;
   jpeg_components_init(scan->components, jpeg, decoding, reads_all);
   if (!jpeg->progressive_mode) jpeg_read_sequential(scan, decoding);
   bool is_done = !jpeg->progressive_mode || jpeg_read_progressive(scan, decoding);
+  file->input.is_in_doubt = jpeg->progressive_mode && scan->has_long_filler;
   jpeg_components_free(scan->components, jpeg->num_components);
   free(scan);
   return is_done;
@@ -101,6 +103,22 @@ static void decode_rare(j_decompress_ptr jpeg, const reader *source, decoding *d
   if (!jpeg->buffered_image) jpeg_finish_decompress(jpeg);
 }
 
+// Telling filler from damage takes a closer look at the codes than decoding does. libjpeg keeps its tables, which for
+// Motion JPEG are not in the file.
+static void check_scans(jpeg_file *file, reader *source) {
+  j_decompress_ptr jpeg = &file->jpeg;
+  int count = jpeg->input_scan_number;
+  jpeg_abort_decompress(jpeg);
+  source->position = 0;
+  jpeg_source_attach(&file->input, jpeg, source);
+  jpeg_read_header(jpeg, TRUE);
+  jpeg_scan *scan = dw_alloc(sizeof *scan);
+  scan->jpeg = jpeg;
+  scan->source = source;
+  jpeg_check_scans(scan, count);
+  free(scan);
+}
+
 void jpeg_load(reader *source, decoding *decoding) {
   jpeg_file file = {0};
   j_decompress_ptr jpeg = &file.jpeg;
@@ -109,12 +127,13 @@ void jpeg_load(reader *source, decoding *decoding) {
   decoding_set_colours(decoding, transform_of(jpeg, source));
   if (!jpeg_is_plain_sequential(jpeg) && !jpeg_is_plain_progressive(jpeg)) {
     decode_rare(jpeg, source, decoding);
-  } else if (!decode_plain(jpeg, source, decoding, false)) {
+  } else if (!decode_plain(&file, source, decoding, false)) {
     jpeg_destroy_decompress(jpeg);
     source->position = 0;
     jpeg_open(&file, source, false);
-    decode_plain(jpeg, source, decoding, true);
+    decode_plain(&file, source, decoding, true);
   }
+  if (file.input.is_in_doubt) check_scans(&file, source);
   jpeg_destroy_decompress(jpeg);
   decoding_end_frame(decoding, 0);
 }

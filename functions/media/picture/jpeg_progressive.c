@@ -14,8 +14,8 @@ enum { LONGEST_RUN = 15, MAX_LOW_BIT = 13 };
 
 // At a fixed address, because in WebAssembly a look-up then needs neither an addition nor a bounds check.
 static struct {
-  huffman_code changes[RGB], runs;
-  uint64_t *nonzero[RGB];  // For each block, bit k is set if coefficient k is not zero.
+  huffman_code changes[MAX_COMPS_IN_SCAN], runs[MAX_COMPS_IN_SCAN];
+  uint64_t *nonzero[MAX_COMPONENTS];  // For each block, bit k is set if coefficient k is not zero.
   bool is_in_doubt;
 } state;
 
@@ -62,6 +62,7 @@ typedef struct {
   uint64_t all, wanted;  // The band's coefficients as bits, and those of them that are kept.
   int unit;              // The value of the lowest bit that the scan holds.
   const uint16_t *places;
+  const huffman_code *runs;
 } band;
 
 static inline __attribute__((always_inline)) bool read_high_bits(band band, bits *in, int16_t *block, uint64_t *nonzero,
@@ -69,7 +70,7 @@ static inline __attribute__((always_inline)) bool read_high_bits(band band, bits
   uint64_t found = 0;
   for (unsigned k = band.first; k <= band.last; k++) {
     bits_refill(in);
-    symbol next = huffman_peek(&state.runs, in->word);
+    symbol next = huffman_peek(band.runs, in->word);
     bits_drop(in, code_bits(next));
     if (ends_block(next)) {
       if (next == NO_SYMBOL) return false;
@@ -103,7 +104,7 @@ static inline __attribute__((always_inline)) bool read_next_bit(band band, bits 
   uint64_t known = *nonzero & band.all, ahead = known, zeros = ~known & band.all, found = 0, corrections = 0;
   bits_refill(in);
   while (*empty_blocks == 0 && (zeros | ahead) != 0) {
-    symbol next = huffman_peek(&state.runs, in->word);
+    symbol next = huffman_peek(band.runs, in->word);
     bits_drop(in, code_bits(next));
     if (ends_block(next)) {
       if (next == NO_SYMBOL) return false;
@@ -147,7 +148,7 @@ static inline __attribute__((always_inline)) int read_band(jpeg_scan *scan, int 
   j_decompress_ptr jpeg = scan->jpeg;
   const jpeg_component *component = component_of(scan, 0);
   band band = {jpeg->Ss,      jpeg->Se,         band_bits(jpeg), bits_up_to(component->last_wanted),
-               1 << jpeg->Al, component->places};
+               1 << jpeg->Al, component->places, state.runs};
   uint64_t *nonzero = state.nonzero[component->index] + row * component->blocks_across;
   int16_t *block = jpeg_block_at(component, x, row);
   int empty_blocks = scan->empty_blocks, batch_end = (x / BATCH_BLOCKS + 1) * BATCH_BLOCKS;
@@ -173,6 +174,50 @@ static int read_new_band(jpeg_scan *scan, int row, int first, int end) {
 
 static int refine_band(jpeg_scan *scan, int row, int first, int end) { return read_band(scan, row, first, end, true); }
 
+// Noise is often made of valid codes. But it soon starts a run of empty blocks right after another, which an encoder
+// does only after one so long that it could not hold back the bits that belong to it.
+static bool pass_band(jpeg_scan *scan, band band, bits *in, uint64_t *nonzero) {
+  enum { SHORT_RUN = 14 };
+  bool is_in_run = scan->empty_blocks > 0;
+  bits_refill(in);
+  scan->has_needless_code |= !is_in_run && scan->run_could_go_on && ends_block(huffman_peek(band.runs, in->word));
+  int16_t dropped;
+  if (scan->jpeg->Ah != 0) {
+    if (!read_next_bit(band, in, &dropped, nonzero, &scan->empty_blocks)) return false;
+  } else if (is_in_run) {
+    scan->empty_blocks--;
+  } else if (!read_high_bits(band, in, &dropped, nonzero, &scan->empty_blocks)) {
+    return false;
+  }
+  if (!is_in_run) scan->run_could_go_on = scan->jpeg->Ss > 0 && !(*nonzero >> band.last & 1) && scan->empty_blocks < SHORT_RUN;
+  return true;
+}
+
+// Reads units and keeps nothing. A sequential block is coded as an average and then a band of all the rest.
+static int pass_units(jpeg_scan *scan, int row, int unit, int end) {
+  static const uint16_t NOWHERE[DCTSIZE2];
+  j_decompress_ptr jpeg = scan->jpeg;
+  bool has_average = jpeg->Ss == 0;
+  bits in = jpeg_scan_borrow_bits(scan);
+  for (size_t last = jpeg_scan_last_start(scan); unit < end && jpeg_scan_used_bits(scan, &in) <= last; unit++) {
+    for (int i = 0; i < jpeg->comps_in_scan; i++) {
+      const jpeg_component_info *info = jpeg->cur_comp_info[i];
+      band band = {has_average ? 1 : jpeg->Ss, jpeg->Se, band_bits(jpeg), .places = NOWHERE, .runs = &state.runs[i]};
+      uint64_t unused = 0, *held = state.nonzero[info->component_index];
+      uint64_t *nonzero = has_average || row == NO_ROW ? &unused : held + row * info->width_in_blocks + unit;
+      for (int blocks = jpeg->comps_in_scan == 1 ? 1 : info->h_samp_factor * info->v_samp_factor; blocks > 0; blocks--) {
+        int change;
+        bits_refill(&in);
+        if (has_average && jpeg->Ah != 0) bits_drop(&in, 1);
+        if (has_average && jpeg->Ah == 0 && !huffman_take_change(&state.changes[i], &in, &change)) return -1;
+        if (jpeg->Se > 0 && !pass_band(scan, band, &in, nonzero)) return -1;
+      }
+    }
+  }
+  scan->used_bits = jpeg_scan_used_bits(scan, &in);
+  return unit;
+}
+
 static void require_valid_scan(jpeg_scan *scan) {
   j_decompress_ptr jpeg = scan->jpeg;
   int blocks = 0;
@@ -187,39 +232,47 @@ static void require_valid_scan(jpeg_scan *scan) {
 }
 
 // Returns the marker that follows the scan.
-static int read_scan(jpeg_scan *scan) {
+static int read_scan(jpeg_scan *scan, unit_reader *read) {
   j_decompress_ptr jpeg = scan->jpeg;
-  const jpeg_component *first = component_of(scan, 0);
-  const jpeg_component_info *info = jpeg->cur_comp_info[0];
-  if (jpeg->Ss > 0 && first->last_wanted == 0) return jpeg_scan_skip(scan, &state.is_in_doubt);
-  if (jpeg->Ss > 0) huffman_code_init(&state.runs, jpeg, jpeg->ac_huff_tbl_ptrs, info->ac_tbl_no);
-  for (int i = 0; jpeg->Ss == 0 && jpeg->Ah == 0 && i < jpeg->comps_in_scan; i++) {
-    jpeg_component_take_steps(component_of(scan, i), jpeg);
-    huffman_code_init(&state.changes[i], jpeg, jpeg->dc_huff_tbl_ptrs, jpeg->cur_comp_info[i]->dc_tbl_no);
+  for (int i = 0; i < jpeg->comps_in_scan; i++) {
+    const jpeg_component_info *info = jpeg->cur_comp_info[i];
+    if (jpeg->Ss == 0 && jpeg->Ah == 0) huffman_code_init(&state.changes[i], jpeg, jpeg->dc_huff_tbl_ptrs, info->dc_tbl_no);
+    if (jpeg->Se > 0) huffman_code_init(&state.runs[i], jpeg, jpeg->ac_huff_tbl_ptrs, info->ac_tbl_no);
   }
   // In a scan of one component, a unit is one block.
-  scan->units_across = jpeg->comps_in_scan == 1 ? (int)info->width_in_blocks : first->blocks_across / first->across;
-  scan->units_down = jpeg->comps_in_scan == 1 ? (int)info->height_in_blocks : first->blocks_down / first->down;
-  unit_reader *read = jpeg->Ss == 0 ? read_averages : jpeg->Ah == 0 ? read_new_band : refine_band;
+  const jpeg_component_info *first = jpeg->cur_comp_info[0];
+  int across = jpeg->comps_in_scan == 1 ? 1 : first->h_samp_factor, down = jpeg->comps_in_scan == 1 ? 1 : first->v_samp_factor;
+  scan->units_across = (first->width_in_blocks + across - 1) / across;
+  scan->units_down = (first->height_in_blocks + down - 1) / down;
   for (int row = 0; row < scan->units_down; row++) jpeg_scan_read_row(scan, row, read);
-  return jpeg_scan_finish(scan, NULL);
+  return jpeg_scan_finish(scan, jpeg->Ah == 0 ? pass_units : NULL);
 }
 
-// A file may lack the marker at its end if every bit of every coefficient has come.
+// Once every bit of every coefficient has come, it does not matter what follows.
 static void read_all_scans(jpeg_scan *scan) {
   j_decompress_ptr jpeg = scan->jpeg;
   uint64_t complete[RGB] = {0};
+  bool is_whole;
   do {
     require_valid_scan(scan);
-    jpeg->unread_marker = read_scan(scan);
+    bool is_skipped = jpeg->Ss > 0 && component_of(scan, 0)->last_wanted == 0;
+    for (int i = 0; jpeg->Ss == 0 && jpeg->Ah == 0 && i < jpeg->comps_in_scan; i++) {
+      jpeg_component_take_steps(component_of(scan, i), jpeg);
+    }
+    unit_reader *read = jpeg->Ss == 0 ? read_averages : jpeg->Ah == 0 ? read_new_band : refine_band;
+    jpeg->unread_marker = is_skipped ? jpeg_scan_skip(scan, &state.is_in_doubt) : read_scan(scan, read);
     for (int i = 0; jpeg->Al == 0 && i < jpeg->comps_in_scan; i++) {
       complete[component_of(scan, i)->index] |= band_bits(jpeg);
     }
-  } while (jpeg->unread_marker != END_OF_FILE && jpeg->marker->read_markers(jpeg) == JPEG_REACHED_SOS);
+    is_whole = true;
+    for (int i = 0; i < jpeg->num_components; i++) is_whole &= complete[i] == UINT64_MAX;
+    state.is_in_doubt |= is_whole && is_skipped && jpeg->unread_marker != JPEG_EOI;
+    if (!is_whole && jpeg->unread_marker == END_OF_FILE) reader_fail_truncated(scan->source);
+    // Any sooner, it may be a scan that has lost its marker.
+    if (!is_whole && scan->has_long_filler) ERREXIT(jpeg, JWRN_HIT_MARKER);
+  } while (!is_whole && jpeg->marker->read_markers(jpeg) == JPEG_REACHED_SOS);
   for (int i = 0; i < jpeg->num_components; i++) {
-    if (!scan->components[i].has_steps || (jpeg->unread_marker == END_OF_FILE && complete[i] != UINT64_MAX)) {
-      reader_fail_truncated(scan->source);
-    }
+    if (!scan->components[i].has_steps) reader_fail_truncated(scan->source);
   }
 }
 
@@ -246,4 +299,19 @@ bool jpeg_read_progressive(jpeg_scan *scan, decoding *decoding) {
     for (int row = 0; row < rows; row++) jpeg_component_push(&components[i], row, decoding);
   }
   return true;
+}
+
+void jpeg_check_scans(jpeg_scan *scan, int count) {
+  j_decompress_ptr jpeg = scan->jpeg;
+  for (int i = 0; jpeg->progressive_mode && i < jpeg->num_components; i++) {
+    const jpeg_component_info *info = &jpeg->comp_info[i];
+    state.nonzero[i] = dw_alloc((size_t)info->width_in_blocks * info->height_in_blocks * sizeof(uint64_t));
+  }
+  do {
+    // The headers of these scans have been checked, but for the band of a sequential one, which means nothing.
+    if (!jpeg->progressive_mode) jpeg->Ss = jpeg->Ah = 0, jpeg->Se = DCTSIZE2 - 1;
+    jpeg->unread_marker = read_scan(scan, pass_units);
+  } while (jpeg->input_scan_number < count && jpeg->marker->read_markers(jpeg) == JPEG_REACHED_SOS);
+  for (int i = 0; i < jpeg->num_components; i++) free(state.nonzero[i]);
+  memset(&state, 0, sizeof state);
 }

@@ -2,7 +2,10 @@
 
 #include <jerror.h>
 
-enum { ESCAPE = 0xFF, RESTART_MARKERS = 8 };
+enum { ESCAPE = 0xFF, RESTART_MARKERS = 8, TABLES_MARKER = 0xC4, SCAN_MARKER = 0xDA };
+
+// So many of the bytes that were used last are kept, to be compared with what is left.
+enum { ENDING_BYTES = 16 };
 
 static int next_byte(jpeg_scan *self) {
   struct jpeg_source_mgr *input = self->jpeg->src;
@@ -40,10 +43,9 @@ static void look_for_hole(jpeg_scan *self) {
   }
 }
 
-// Keeps the last few bytes that were used, for ends_in_zeros.
 static void top_up(jpeg_scan *self) {
   look_for_hole(self);
-  size_t used = self->used_bits / 8, dropped = used > SUSPICIOUS_ZERO_BYTES ? used - SUSPICIOUS_ZERO_BYTES : 0;
+  size_t used = self->used_bits / 8, dropped = used > ENDING_BYTES ? used - ENDING_BYTES : 0;
   self->length -= dropped;
   memmove(self->bytes, self->bytes + dropped, self->length);
   self->used_bits -= 8 * dropped;
@@ -87,14 +89,21 @@ static int next_segment(jpeg_scan *self) {
   pass_segment(self);
   int marker = self->marker;
   self->used_bits = self->length = self->marker = self->empty_blocks = 0;
-  self->may_have_hole = false;
+  self->may_have_hole = self->run_could_go_on = self->has_needless_code = false;
   memset(self->averages, 0, sizeof self->averages);
   return marker;
 }
 
+// A few bytes are filler if they follow padding. Some encoders write out a whole word, whatever its last bits hold.
+static bool is_stray(const jpeg_scan *self) {
+  size_t left = bytes_left(self);
+  if (left > MAX_STRAY_BYTES) return false;
+  return left < sizeof(uint64_t) || is_at_padding(self) || are_zeros(self->bytes + self->length - left, left);
+}
+
 static void restart(jpeg_scan *self, int number) {
   hold_a_unit(self);
-  if (bytes_left(self) > MAX_STRAY_BYTES) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, bytes_left(self), self->marker);
+  if (!is_stray(self)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, bytes_left(self), self->marker);
   int marker = next_segment(self);
   if (marker == END_OF_FILE) reader_fail_truncated(self->source);
   if (marker != JPEG_RST0 + number) ERREXIT2(self->jpeg, JWRN_MUST_RESYNC, marker, number);
@@ -122,7 +131,8 @@ void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read) {
 static bool rest_is_picture(jpeg_scan *self, unit_reader *read) {
   for (;;) {
     hold_a_unit(self);
-    if (read(self, 0, 0, 1) < 0 || has_overrun(self)) return false;
+    self->empty_blocks = 0;
+    if (read(self, NO_ROW, 0, 1) < 0 || has_overrun(self)) return false;
     if (self->marker != 0 && bytes_left(self) == 0) return is_at_padding(self);
   }
 }
@@ -132,6 +142,21 @@ static bool ends_in_zeros(const jpeg_scan *self) {
   return end >= SUSPICIOUS_ZERO_BYTES && are_zeros(self->bytes + end - SUSPICIOUS_ZERO_BYTES, SUSPICIOUS_ZERO_BYTES);
 }
 
+// Text or a pattern may be valid codes, as zeros are. It uses few of the 256 bytes, which a scan uses evenly.
+static bool ends_like_the_rest(const jpeg_scan *self) {
+  enum { SAMPLE_BYTES = 1024, FEW_KINDS = 100 };
+  size_t end = self->length - bytes_left(self);
+  if (end < ENDING_BYTES) return false;
+  bool is_seen[UINT8_MAX + 1] = {0};
+  int kinds = 0, strangers = 0;
+  for (size_t i = end; i < self->length && i < end + SAMPLE_BYTES; i++) {
+    kinds += !is_seen[self->bytes[i]];
+    is_seen[self->bytes[i]] = true;
+  }
+  for (size_t i = end - ENDING_BYTES; i < end; i++) strangers += !is_seen[self->bytes[i]];
+  return kinds <= FEW_KINDS && strangers <= 1;
+}
+
 // Whether what is left of the segment was put there after a whole scan.
 static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
   size_t left = bytes_left(self);
@@ -139,8 +164,14 @@ static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
   if (ends_in_zeros(self)) return false;
   if (are_zeros(self->bytes + self->length - left, left)) return true;
   look_for_hole(self);
-  if (self->may_have_hole) return false;
-  return left <= MAX_STRAY_BYTES || (read != NULL && is_at_padding(self) && !rest_is_picture(self, read));
+  if (self->may_have_hole || self->empty_blocks > 0) return false;
+  // Noise, whether it is filler or damage, soon holds some marker by chance.
+  int marker = self->marker;
+  bool is_marker_usual = marker == END_OF_FILE || marker == JPEG_EOI || marker == TABLES_MARKER || marker == SCAN_MARKER;
+  if (left <= MAX_STRAY_BYTES && is_marker_usual) return is_stray(self) || (read != NULL && !rest_is_picture(self, read));
+  self->has_long_filler = left > MAX_STRAY_BYTES;
+  if (!is_at_padding(self) || self->has_needless_code || ends_like_the_rest(self)) return false;
+  return read == NULL || !rest_is_picture(self, read);
 }
 
 int jpeg_scan_finish(jpeg_scan *self, unit_reader *read) {

@@ -13,6 +13,9 @@ enum { CHUNK_BYTES = 4 * MAX_UNIT_BYTES };
 // What ends a segment at the end of the file, in place of a marker.
 enum { END_OF_FILE = -1 };
 
+// The row of units that lie beyond the picture.
+enum { NO_ROW = -1 };
+
 typedef struct {
   j_decompress_ptr jpeg;
   const reader *source;
@@ -22,11 +25,13 @@ typedef struct {
   size_t used_bits, length;
   int marker;  // Zero until the chunk reaches it.
   bool may_have_hole;  // Whether units were read from a long run of zeros.
+  bool has_long_filler;  // After the latest scan.
   uint8_t bytes[CHUNK_BYTES + MAX_UNIT_BYTES];
 
   // What passes from one unit to the next, until a restart marker.
   int averages[RGB];
   int empty_blocks;
+  bool run_could_go_on, has_needless_code;  // Only jpeg_check_scans looks for these.
 
   jpeg_component components[RGB];
 } jpeg_scan;
@@ -55,7 +60,8 @@ static inline size_t jpeg_scan_last_start(const jpeg_scan *self) {
 void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read);
 
 // Ends a scan whose rows have all been read, and returns the marker that follows it. Damage often shows only as bytes
-// that are left over here, but some cameras leave bytes too. If `read` is not NULL, it is used to tell them apart.
+// that are left over here, but some cameras leave bytes too. `read` helps to tell them apart. It is NULL for a
+// scan whose codes depend on the blocks that they belong to.
 int jpeg_scan_finish(jpeg_scan *self, unit_reader *read);
 
 // Passes over a whole scan, and returns the marker that follows it. Sets `is_in_doubt` if the scan may not be whole.
@@ -69,3 +75,6 @@ void jpeg_read_sequential(jpeg_scan *self, decoding *decoding);
 
 // Returns false, having pushed nothing, if it skipped scans that look damaged. Only reading all of them can tell.
 bool jpeg_read_progressive(jpeg_scan *self, decoding *decoding);
+
+// Reads the first `count` scans of any JPEG that has Huffman codes, only to fail the function if they are damaged.
+void jpeg_check_scans(jpeg_scan *self, int count);

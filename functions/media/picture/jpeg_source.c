@@ -107,12 +107,15 @@ static bool follows_zeros(reader *source, int count) {
 static int pass_filler(j_decompress_ptr jpeg) {
   reader *source = source_of(jpeg)->reader;
   bool ends_in_zeros = !jpeg->arith_code && follows_zeros(source, HUFFMAN_LOOKAHEAD_BYTES + SUSPICIOUS_ZERO_BYTES);
-  bool only_zeros = true;
+  // Before the last scan, long filler may be a scan that has lost its marker. An arithmetic decoder reads on into it, in
+  // place of the zeros that the encoder left out, and so gives another picture.
+  bool only_zeros = true, may_be_long = !jpeg->arith_code && are_all_scans_read(jpeg);
   for (unsigned left = 1;; left++) {
     int byte = next_byte(source), marker = byte == ESCAPE ? after_escape(source) : byte == NO_MORE_BYTES ? byte : 0;
     if (marker != 0) return marker;
     only_zeros &= byte == 0;
-    if (ends_in_zeros || (!only_zeros && left > MAX_STRAY_BYTES)) ERREXIT2(jpeg, JWRN_EXTRANEOUS_DATA, left, 0);
+    if (ends_in_zeros || (!only_zeros && left > MAX_STRAY_BYTES && !may_be_long)) ERREXIT2(jpeg, JWRN_EXTRANEOUS_DATA, left, 0);
+    source_of(jpeg)->is_in_doubt |= !jpeg->arith_code && !only_zeros;
   }
 }
 
@@ -122,9 +125,15 @@ static void finish_scan(j_decompress_ptr jpeg) {
   if (self->is_past_end) jpeg->unread_marker = 0;
   take_back(self);
   if (jpeg->unread_marker == 0) jpeg->unread_marker = pass_filler(jpeg);
-  if (jpeg->unread_marker != NO_MORE_BYTES) return;
-  if (!are_all_scans_read(jpeg)) reader_fail_truncated(self->reader);
-  jpeg->unread_marker = JPEG_EOI;
+  if (!are_all_scans_read(jpeg)) {
+    if (jpeg->unread_marker == NO_MORE_BYTES) reader_fail_truncated(self->reader);
+  } else if (jpeg->unread_marker == NO_MORE_BYTES) {
+    jpeg->unread_marker = JPEG_EOI;
+  } else if (jpeg->unread_marker != JPEG_EOI && !jpeg->arith_code) {
+    // Filler may hold any marker.
+    self->is_in_doubt = true;
+    jpeg->unread_marker = JPEG_EOI;
+  }
 }
 
 static boolean fill_input(j_decompress_ptr jpeg) {

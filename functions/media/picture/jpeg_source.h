@@ -10,6 +10,8 @@ typedef struct {
   struct jpeg_source_mgr manager;
   reader *reader;
 
+  bool is_in_doubt;  // Whether a scan has left bytes over, of which only jpeg_check_scans can tell whether they are filler.
+
   // Only for a picture whose scans libjpeg decodes.
   bool is_guarded;
   bool is_past_end;  // Whether it has been lent an end marker that the file lacks.

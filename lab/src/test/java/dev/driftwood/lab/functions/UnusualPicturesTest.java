@@ -2,8 +2,8 @@ package dev.driftwood.lab.functions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,12 +95,65 @@ class UnusualPicturesTest {
         }
     }
 
+    /** The filler is text, one byte over and over, and noise, which holds markers. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cjpeg -rgb noisy.ppm",
+                "cjpeg -progressive noisy.ppm",
+                "cjpeg -rgb -progressive -restart 1 noisy.ppm",
+                "convert noisy.ppm -colorspace CMYK jpg:-"
+            })
+    void longFillerChangesNothingInAJpegOfHuffmanCodes(String encode) {
+        var noise = new byte[5000];
+        new Random(1).nextBytes(noise);
+        bench.write("noise", noise);
+        bench.shell(encode + " >whole");
+        for (int side : List.of(20, 200)) {
+            Pixels whole = thumbnail("whole", "'max_side': " + side);
+            for (String filler : List.of("seq 2000", "printf '%3000s'", "cat noise")) {
+                bench.shell("(head -c -2 whole; " + filler + "; tail -c 2 whole) >filled");
+                assertThat(thumbnail("filled", "'max_side': " + side).likenessDb(whole))
+                        .isInfinite();
+            }
+        }
+    }
+
+    /** The decoder takes the filler for the zeros that the encoder left out, so it is not harmless. */
     @Test
-    @ExpectedToFail(issue = "Long filler that is not zeros gets some JPEGs refused", with = "extraneous bytes")
-    void longFillerOfTextChangesNothingInAJpegOfRgb() {
-        bench.shell("cjpeg -rgb noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
-        assertThat(thumbnail("filled", "'max_side': 20").likenessDb(thumbnail("whole", "'max_side': 20")))
-                .isInfinite();
+    void anArithmeticJpegWhosePictureIsChangedByFillerFails() {
+        bench.shell("convert photo.ppm -background white -gravity south -splice 0x60 ppm:- | cjpeg -arithmetic >whole;"
+                + " (head -c -2 whole; seq 2000; tail -c 2 whole) >filled; djpeg -outfile seen.ppm filled || true");
+        assertThat(onWhite("seen.ppm").likenessDb(bench.djpeg("whole"))).isLessThan(30);
+        attempt("filled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/filled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-rgb", "-progressive", "-rgb -progressive"})
+    void textThatHasTakenThePlaceOfAJpegsTailIsNotFiller(String options) {
+        bench.shell("cjpeg -quality 95 " + options + " noisy.ppm >whole");
+        int length = bench.read("whole").length;
+        for (int percent = 55; percent < 100; percent += 6) {
+            bench.shell("(head -c " + length * percent / 100 + " whole; seq 30000; tail -c 2 whole) >overwritten");
+            attempt("overwritten", "'max_side': 200").assertFailedWithoutWriting("bad_media", "b/overwritten");
+        }
+    }
+
+    /**
+     * A decoder that has miscounted stops a few units early, as it does here because the header is changed. One time in four, the
+     * bits at which it stops look like the padding that comes before a camera's filler.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "-rgb -sample 2x2,1x1,1x1"})
+    void aJpegThatLeavesAFewUnitsOverMostlyFails(String options) {
+        int refused = 0;
+        for (int column = 0; column < 12; column++) {
+            bench.shell("convert noisy.ppm -crop 16x48+%d+130 ppm:- | cjpeg -quality 30 %s >whole"
+                    .formatted(16 * column, options));
+            bench.derive("whole", "miscounted", file -> Forgery.jpegClaiming(file, 16));
+            refused += attempt("miscounted", "'max_side': 20").outcome() instanceof Outcome.Failed ? 1 : 0;
+        }
+        assertThat(refused).isGreaterThan(3);
     }
 
     @ParameterizedTest
