@@ -46,7 +46,7 @@ static wanted_frame want(const timeline *self, const piece *piece, int64_t pts) 
   return (wanted_frame){pts, in_milliseconds(self, shown_at(piece, pts))};
 }
 
-static bool is_cut_up(const timeline *self) { return self->edits.count > 1; }
+static bool is_cut_up(const timeline *self) { return self->file->ignores_edits; }
 
 // An edit list hides frames that are only there for others to refer to.
 static bool is_visible(const AVPacket *packet) { return !(packet->flags & AV_PKT_FLAG_DISCARD); }
@@ -87,13 +87,19 @@ static AVPacket *read_packet(timeline *self) {
 
 static AVPacket *read_keyframe(timeline *self) {
   AVPacket *packet;
-  while ((packet = read_packet(self)) != NULL && !is_keyframe(packet)) av_packet_free(&packet);
+  self->has_passed_frames = false;
+  while ((packet = read_packet(self)) != NULL && !is_keyframe(packet)) {
+    self->has_passed_frames |= is_visible(packet);
+    av_packet_free(&packet);
+  }
   return packet;
 }
 
-timeline timeline_open(container *file) {
+// We follow a list of at least so many pieces ourselves.
+static timeline open_following(container *file, int least_pieces) {
   timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
-  if (is_cut_up(&self)) {
+  self.has_one_edit = self.edits.count == 1;
+  if (self.edits.count >= least_pieces) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
     if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
     self.declared_ms = FFMAX(self.declared_ms, in_milliseconds(&self, shown_at(last, last->to)));
@@ -113,6 +119,8 @@ timeline timeline_open(container *file) {
   }
   return self;
 }
+
+timeline timeline_open(container *file) { return open_following(file, 2); }
 
 void timeline_close(timeline *self) {
   free(self->edits.pieces);
@@ -213,13 +221,12 @@ static int64_t find_end_ms(const timeline *self, const excerpt *excerpt, int64_t
   return end_ms;
 }
 
-// An edit list may begin a little before the track's first frame does.
-static int64_t earliest_frame(const timeline *self, const excerpt *excerpt) {
+// An edit list may begin a little before the track's first frame does. INT64_MAX if no frame is shown.
+static int64_t earliest_frame(const excerpt *excerpt) {
   int64_t earliest = INT64_MAX;
   for (int i = 0; i < excerpt->packet_count; i++) {
     if (is_visible(excerpt->packets[i])) earliest = FFMIN(earliest, excerpt->packets[i]->pts);
   }
-  if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
   return earliest;
 }
 
@@ -227,16 +234,22 @@ static int64_t moment_ms(sampling sampling, int look) {
   return sampling.at_ms + (look * 1000 + sampling.per_second - 1) / sampling.per_second;
 }
 
-// For the looks from `first` to just before `end`, which all fall within one piece.
+// For the looks from `first` to just before `end`, which all fall within one piece. NULL if FFmpeg, in following an edit,
+// has left out what we need: a frame that appeared before the edit, or the true keyframe before one that only claims to be.
 static excerpt *read_piece(timeline *self, sampling sampling, int first, int end) {
   const piece *piece = piece_at(self, moment_ms(sampling, first));
   excerpt *result = excerpt_new(MAX_EXCERPT_PACKETS, end - first);
   result->end_ms = sampling.at_ms + sampling.length_ms;
   bool goes_on = seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)),
                                        time_of(self, piece, moment_ms(sampling, end - 1)));
+  int64_t earliest = earliest_frame(result);
+  bool is_late = earliest > time_of(self, piece, moment_ms(sampling, first));
+  if (self->has_one_edit && !is_cut_up(self) && is_late && (earliest == INT64_MAX || self->has_passed_frames)) {
+    return excerpt_free(result);
+  }
   if (!goes_on || is_cut_up(self)) result->end_ms = FFMIN(result->end_ms, find_end_ms(self, result, sampling.at_ms));
 
-  int64_t earliest = earliest_frame(self, result);
+  if (earliest == INT64_MAX) container_fail_corrupt(self->file, "it has no frame to show at that time");
   int needed = 0;
   for (int i = first; i < end && (i == first || moment_ms(sampling, i) < result->end_ms); i++) {
     int index = on_screen_at(result, FFMAX(time_of(self, piece, moment_ms(sampling, i)), earliest));
@@ -258,6 +271,11 @@ excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
     const piece *piece = piece_at(self, moment_ms(sampling, first));
     while (end < looks && piece_at(self, moment_ms(sampling, end)) == piece) end++;
     excerpt *added = read_piece(self, sampling, first, end);
+    if (added == NULL) {
+      timeline_close(self);
+      *self = open_following(self->file, 1);
+      return timeline_read_excerpt(self, sampling);
+    }
     if (last == NULL) {
       result = added;
     } else {

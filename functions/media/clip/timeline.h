@@ -14,6 +14,8 @@ typedef struct {
   int64_t latest;       // When the last one that it gave is.
   int64_t declared_ms;  // How long the header says that the clip is, or 0.
   buffer parameters;    // The codec's latest parameters, if they have changed since the header.
+  bool has_one_edit;
+  bool has_passed_frames;  // That are shown, on the way to the latest keyframe.
 } timeline;
 
 // The moments at which a viewer looks: `at_ms`, and then `per_second` times a second until `length_ms` has passed.

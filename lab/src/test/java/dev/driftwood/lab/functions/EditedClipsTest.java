@@ -74,6 +74,22 @@ class EditedClipsTest {
         assertShows("edited", 0, 49);
     }
 
+    /** With intra refresh, the index calls frames keyframes that are not. */
+    @Test
+    void anEditMayBeginLongAfterTheOnlyTrueKeyframe() {
+        bench.ffmpeg(COUNTING + "-x264-params intra-refresh=1:keyint=20:bframes=0:scenecut=0 refreshed.mp4");
+        bench.derive("refreshed.mp4", "edited", file -> Forgery.mp4Showing(file, 45, 10));
+        assertShows("edited", 0, 45);
+        assertShows("edited", 7, 52);
+    }
+
+    @Test
+    void anEditMayLieWithinOneFrame() {
+        bench.ffmpeg(COUNTING + "-vf 'select=not(mod(n\\,25))' -fps_mode vfr -bf 0 slides.mp4");
+        bench.derive("slides.mp4", "edited", file -> Forgery.mp4Showing(file, 30, 10));
+        assertShows("edited", 0, 25);
+    }
+
     @Test
     void everyFrameJustAfterTheKeyframeOfAnOpenGroupIsRebuilt() {
         for (int number = 25; number < 35; number++) {
