@@ -131,6 +131,8 @@ AVStream *container_find_track(const container *self, enum AVMediaType type, dec
 
 void container_select(container *self, AVStream *track) {
   self->track = track;
+  // Opus's header may name the rate of the original, in which the demuxer would count the padding at the end.
+  if (track->codecpar->codec_id == AV_CODEC_ID_OPUS) track->codecpar->sample_rate = OPUS_RATE;
   // In Ogg FLAC only the first packet after the end of a page has a time. FFmpeg's guess for the others may be a page off.
   if (container_is(self, "ogg") && track->codecpar->codec_id == AV_CODEC_ID_FLAC) {
     self->demuxer->flags |= AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN;
@@ -194,6 +196,12 @@ bool container_read(container *self, AVPacket *packet) {
   } while (packet->stream_index != self->track->index || packet->size == 0);
   if (is_mp4 && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);
   return true;
+}
+
+void container_peek(container *self, int64_t at, uint8_t *to, int count) {
+  memset(to, 0, count);
+  self->source.position = at;
+  reader_read(&self->source, to, av_clip64(self->stream.end - at, 0, count));
 }
 
 int64_t container_declared_ms(const container *self) {

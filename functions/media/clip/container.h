@@ -9,6 +9,9 @@
 #include "io/reader.h"
 #include "picture/orientation.h"
 
+// Opus is always decoded at this rate.
+enum { OPUS_RATE = 48000 };
+
 typedef struct {
   reader source;
   byte_range stream;  // The part of the object that the demuxer sees.
@@ -55,6 +58,9 @@ void container_ignore_edits(container *self);
 
 // Reads the selected track's next packet. False at the end.
 bool container_read(container *self, AVPacket *packet);
+
+// Copies bytes of the object, and leaves the reader after them. What lies beyond the stream reads as zeros.
+void container_peek(container *self, int64_t at, uint8_t *to, int count);
 
 // How long the header says that the longest track lasts, or 0 if it does not say.
 int64_t container_declared_ms(const container *self);

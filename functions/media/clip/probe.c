@@ -8,7 +8,7 @@ enum { PARSED_BYTES = 16 << 10 };
 // Matroska's header names the kind of document within this many bytes.
 enum { DOCUMENT_TYPE_WITHIN = 64 };
 
-enum { FLAC_STREAM_INFO_BYTES = 34, ADTS_HEADER_BYTES = 7, AAC_FRAME_SAMPLES = 1024, OPUS_RATE = 48000 };
+enum { FLAC_STREAM_INFO_BYTES = 34, ADTS_HEADER_BYTES = 7, AAC_FRAME_SAMPLES = 1024 };
 
 static const AVRational MILLISECOND = {1, 1000};
 
@@ -54,6 +54,18 @@ static void describe_adts(clip_info *info, const AVPacket *packet) {
   if (packet->size < ADTS_HEADER_BYTES || packet->data[0] != 0xFF) return;
   info->sample_rate = RATES[packet->data[2] >> 2 & 15];
   info->channels = CHANNELS[(packet->data[2] & 1) << 2 | packet->data[3] >> 6];
+}
+
+// MP4's header says stereo of any MP3. A frame's header has its mode in the first two bits of byte 3.
+static void describe_mp3_in_mp4(clip_info *info, container *file, AVStream *track) {
+  enum { MONO = 3 };
+  const AVIndexEntry *first = avformat_index_get_entry(track, 0);
+  if (first == NULL || first->pos < 0 || first->pos >= file->stream.end) return;
+  uint8_t header[4];
+  int64_t demuxers_position = file->source.position;
+  container_peek(file, file->stream.start + first->pos, header, sizeof header);
+  file->source.position = demuxers_position;
+  if (header[0] == 0xFF) info->channels = header[3] >> 6 == MONO ? 1 : 2;
 }
 
 // MP3 and ADTS say what they hold in each frame, and MP3 says how long it is only in an optional tag.
@@ -106,9 +118,10 @@ clip_info clip_probe(reader source) {
     info.sound_codec = codec_of(sound);
     info.sample_rate = sound->codecpar->sample_rate;
     info.channels = sound->codecpar->ch_layout.nb_channels;
-    // Opus is always decoded at this rate. Its header may name that of the original.
+    // Its header may name the rate of the original.
     if (sound->codecpar->codec_id == AV_CODEC_ID_OPUS) info.sample_rate = OPUS_RATE;
     if (sound->codecpar->codec_id == AV_CODEC_ID_FLAC) describe_flac(&info, sound->codecpar);
+    if (sound->codecpar->codec_id == AV_CODEC_ID_MP3 && container_is(&file, "mov")) describe_mp3_in_mp4(&info, &file, sound);
   }
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {

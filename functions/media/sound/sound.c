@@ -6,9 +6,11 @@
 #include <libswresample/swresample.h>
 
 #include "clip/container.h"
+#include "clip/edit_list.h"
 #include "io/ffmpeg.h"
-#include "sound/endings.h"
 #include "sound/continuity.h"
+#include "sound/endings.h"
+#include "sound/frames.h"
 
 enum { MIN_RATE = 8000, MAX_RATE = 192000, MAX_CHANNELS = 8, STEREO = 2 };
 
@@ -28,6 +30,7 @@ static const int64_t UNKNOWN = INT64_MIN;
 struct sound {
   container file;
   continuity continuity;
+  frames frames;
   AVCodecContext *decoder;
   AVPacket *packet;
   AVFrame *decoded;
@@ -40,6 +43,11 @@ struct sound {
   int64_t block_start;           // Or UNKNOWN, after a seek.
   int64_t packets_end;           // The timestamp at which the latest packet ends.
   int16_t *silence;
+
+  // If the track is shown in several pieces, each is an excerpt of its own, and these count in what is shown.
+  edit_list edits;
+  int next_piece;
+  int64_t shown_start, shown, shown_end;
 };
 
 #define PCM(ID, name) case AV_CODEC_ID_PCM_##ID: return FFMPEG_DECODER(pcm_##name)
@@ -78,8 +86,15 @@ static bool is_ogg_flac(const sound *self) {
   return container_is(&self->file, "ogg") && self->decoder->codec_id == AV_CODEC_ID_FLAC;
 }
 
+static bool is_cut_up(const sound *self) { return self->file.ignores_edits; }
+
+static bool has_bare_frames(const sound *self) { return container_is(&self->file, "mp3") || container_is(&self->file, "aac"); }
+
 static bool read_packet(sound *self) {
-  if (!continuity_read(&self->continuity, &self->file, self->packet)) return false;
+  bool has_packet = has_bare_frames(self)              ? frames_read(&self->frames, &self->file, self->packet)
+                    : container_is(&self->file, "ogg") ? continuity_read(&self->continuity, &self->file, self->packet)
+                                                       : container_read(&self->file, self->packet);
+  if (!has_packet) return false;
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
   if (self->packet->pts != AV_NOPTS_VALUE) self->packets_end = av_sat_add64(self->packet->pts, self->packet->duration);
@@ -90,7 +105,7 @@ static bool read_packet(sound *self) {
 static bool is_after_sound(sound *self) {
   int64_t duration = self->file.track->duration;
   if (container_is(&self->file, "flac")) return duration > 0 && decoded_end(self) >= duration;
-  return (container_is(&self->file, "mp3") || self->continuity.has_other_data) && !read_packet(self);
+  return container_is(&self->file, "mp3") && !read_packet(self);
 }
 
 // Decodes the next piece of sound into `decoded`. False at the end.
@@ -164,7 +179,7 @@ static _Noreturn void fail_past_end(sound *self) {
 static bool seek_to_start(sound *self, int64_t lead) {
   AVRational unit = self->file.track->time_base;
   int64_t time = self->origin + av_rescale_q(self->start - lead, (AVRational){1, self->rate}, unit);
-  continuity_expect_seek(&self->continuity, &self->file);
+  self->continuity = (continuity){0};
   if (lead >= self->start) container_rewind(&self->file);
   bool is_rewound = lead >= self->start || !container_seek(&self->file, time);
   avcodec_flush_buffers(self->decoder);
@@ -176,9 +191,15 @@ static bool seek_to_start(sound *self, int64_t lead) {
   return self->block_start != UNKNOWN && self->block_start <= self->start - (self->is_lossless ? 0 : lead / 2);
 }
 
-// ADTS has neither an index nor timestamps, but all its packets are equally long.
+// ADTS has neither an index nor timestamps, but all its packets are equally long. Those of MP3 say how long they are.
 static void skip_to_start(sound *self, int64_t lead) {
-  while (self->block_start < self->start - lead && read_packet(self)) self->block_start += self->block->nb_samples;
+  if (container_is(&self->file, "aac")) {
+    while (self->block_start < self->start - lead && read_packet(self)) self->block_start += self->block->nb_samples;
+    return;
+  }
+  while (frames_in(self, self->packets_end - self->origin) < self->start - lead && read_packet(self)) continue;
+  avcodec_flush_buffers(self->decoder);
+  self->block_start = UNKNOWN;
 }
 
 // Ogg FLAC says only when each page ends, and one that was trimmed does not begin at zero. So we count back from the first.
@@ -192,13 +213,15 @@ static void find_origin(sound *self) {
 
 static void go_to_start(sound *self) {
   int64_t lead = self->is_lossless ? 1 : PREROLL_MS * self->rate / 1000;
-  if (container_is(&self->file, "aac")) return skip_to_start(self, lead);
+  if (has_bare_frames(self)) return skip_to_start(self, lead);
   if (is_ogg_flac(self)) find_origin(self);
   while (!seek_to_start(self, lead) && lead < self->start) lead = FFMIN(self->start, 2 * lead + self->rate);
 }
 
 static void open_decoder(sound *self) {
   container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_decoder);
+  self->edits = edit_list_read(&self->file);
+  if (self->edits.count > 1) container_ignore_edits(&self->file);
   self->decoder = container_new_decoder(&self->file, find_decoder);
   self->is_lossless = avcodec_descriptor_get(self->decoder->codec_id)->props & AV_CODEC_PROP_LOSSLESS;
   if (self->decoder->codec_id == AV_CODEC_ID_FLAC) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
@@ -226,21 +249,34 @@ sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
   self->position = self->start = start_ms * self->rate / 1000;
   self->end = self->start + length_ms * self->rate / 1000;
   convert(self);
+  if (is_cut_up(self)) {
+    self->shown = self->shown_start = self->start;
+    self->shown_end = self->end;
+    self->end = self->position;
+    self->block_start = frames_in(self, self->origin);
+    self->origin = 0;
+    return self;
+  }
 
   if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return self;
-  // The length of an Ogg file leaves out whatever comes before time zero.
-  bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg");
+  // The length of an Ogg file leaves out whatever comes before time zero, and that of an MP3 whatever was joined to it.
+  bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg") && !has_bare_frames(self);
   if (knows_length && start_ms > container_declared_ms(&self->file) + PREROLL_MS) fail_past_end(self);
   go_to_start(self);
   return self;
 }
 
-sound_block sound_next(sound *self) {
+static sound_block silence(sound *self, int64_t frames) {
+  self->silence = self->silence ?: dw_alloc(SILENT_BLOCK_FRAMES * STEREO * sizeof(int16_t));
+  return (sound_block){self->silence, FFMIN(frames, SILENT_BLOCK_FRAMES)};
+}
+
+static sound_block next_stored(sound *self) {
   if (self->position == self->end) return (sound_block){0};
   while (self->block_start == UNKNOWN || self->position >= self->block_start + self->block->nb_samples) {
     if (!decode(self)) {
       check_end(self);
-      if (self->position == self->start) fail_past_end(self);
+      if (self->position == self->start && !is_cut_up(self)) fail_past_end(self);
       self->end = self->position;
       return (sound_block){0};
     }
@@ -251,16 +287,46 @@ sound_block sound_next(sound *self) {
   if (offset >= 0) {
     block = (sound_block){(int16_t *)self->block->data[0] + offset * self->channels, self->block->nb_samples - offset};
   } else {
-    self->silence = self->silence ?: dw_alloc(SILENT_BLOCK_FRAMES * STEREO * sizeof(int16_t));
-    block = (sound_block){self->silence, FFMIN(-offset, SILENT_BLOCK_FRAMES)};
+    block = silence(self, -offset);
   }
   block.frames = FFMIN(block.frames, self->end - self->position);
   self->position += block.frames;
   return block;
 }
 
+static void enter_piece(sound *self, const piece *piece) {
+  int64_t until = FFMIN(self->shown_end, frames_in(self, piece->shown_at + (piece->to - piece->from)));
+  if (until <= self->shown) return;
+  self->position = self->start = frames_in(self, piece->from) + (self->shown - frames_in(self, piece->shown_at));
+  self->end = self->start + (until - self->shown);
+  bool is_just_ahead = self->block_start != UNKNOWN && self->start >= self->block_start && self->start - self->block_start < self->rate;
+  if (!is_just_ahead) go_to_start(self);
+}
+
+// FFmpeg would cut at whole packets, and decode each piece as if it followed the one before.
+static sound_block next_shown(sound *self) {
+  sound_block block;
+  while ((block = next_stored(self)).frames == 0 && self->shown < self->shown_end && self->next_piece < self->edits.count) {
+    const piece *next = &self->edits.pieces[self->next_piece];
+    int64_t pause_end = FFMIN(frames_in(self, next->shown_at), self->shown_end);
+    if (pause_end > self->shown) {
+      block = silence(self, pause_end - self->shown);
+      break;
+    }
+    self->next_piece++;
+    enter_piece(self, next);
+  }
+  self->shown += block.frames;
+  if (self->shown == self->shown_start) fail_past_end(self);
+  return block;
+}
+
+sound_block sound_next(sound *self) { return is_cut_up(self) ? next_shown(self) : next_stored(self); }
+
 int64_t sound_close(sound *self) {
-  int64_t decoded_ms = ((self->position - self->start) * 1000 + self->rate / 2) / self->rate;
+  int64_t given = is_cut_up(self) ? self->shown - self->shown_start : self->position - self->start;
+  int64_t decoded_ms = (given * 1000 + self->rate / 2) / self->rate;
+  free(self->edits.pieces);
   swr_free(&self->converter);
   av_frame_free(&self->block);
   av_frame_free(&self->decoded);

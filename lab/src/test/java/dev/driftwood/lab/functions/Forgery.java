@@ -90,7 +90,7 @@ final class Forgery {
     }
 
     /**
-     * Replaces the edit list of a clip that has one track, 25 frames a second, and its index at its end.
+     * Replaces the edit list of a clip that has one track, and its index at its end. A frame lasts 40 ms.
      *
      * @param pieces the first frame of each piece, and then how many it has
      */

@@ -101,6 +101,13 @@ class ProbeTest {
         assertThat(result.path("duration_ms").asInt()).isEqualTo(durationMs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void anMp3InAnMp4HasItsOwnNumberOfChannels(int channels) {
+        bench.ffmpeg("-f lavfi -i sine=d=1 -c:a libmp3lame -ac " + channels + " -f mp4 x");
+        assertThat(probe("sound", "mp4").path("channels").asInt()).isEqualTo(channels);
+    }
+
     @Test
     void coverArtDoesNotMakeARecordingAClip() {
         bench.ffmpeg("-f lavfi -i testsrc=s=96x64:r=1:d=1 " + SOUND + "-map 0 -map 1 -c:v png -f mp3 x");

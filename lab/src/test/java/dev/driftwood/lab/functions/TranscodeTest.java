@@ -223,6 +223,57 @@ class TranscodeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-write_xing 0", "-write_xing 0 -q:a 2", "-write_xing 0 -ar 22050", ""})
+    void anMp3WhoseLastFewFramesAreZerosFails(String options) {
+        bench.ffmpeg("-i tune.wav -t 1 -f mp3 " + options + " whole");
+        byte[] whole = bench.read("whole");
+        List<Integer> starts = bench.ffprobe("whole", "packet=pos")
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .map(line -> Integer.valueOf(line.replace(",", "")))
+                .toList();
+        int frame = starts.size() - 3;
+        byte[] zeroed = whole.clone();
+        Arrays.fill(zeroed, (starts.get(frame) + 2 * starts.get(frame + 1)) / 3, zeroed.length, (byte) 0);
+        bench.write("zeroed", zeroed);
+        attempt("zeroed", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
+        bench.write("padded", Arrays.copyOf(whole, whole.length + 1000));
+        assertThat(transcode("padded", "'output': 'b/out.mp3'")).isCloseTo(1000, within(100L));
+    }
+
+    /** The cover is noise, which holds what looks like frames. */
+    @Test
+    void joinedMp3sAreReadAcrossTheTagsBetweenThem() {
+        bench.shell("convert -seed 1 -size 200x200 xc: +noise Random -quality 99 cover.jpg");
+        bench.ffmpeg("-t 6 -i tune.wav first.mp3");
+        bench.ffmpeg("-ss 9 -t 3 -i tune.wav -i cover.jpg -map 0 -map 1 -c:v copy second.mp3");
+        bench.ffmpeg("-i first.mp3 -c copy -write_xing 0 bare.mp3");
+        bench.ffmpeg("-i second.mp3 -vn -c copy -write_xing 0 -id3v2_version 0 -f mp3 - >>bare.mp3");
+        bench.shell("cat first.mp3 second.mp3 >joined");
+        assertThat(transcode("joined", "'output': 'b/out.mp3'")).isCloseTo(9000, within(100L));
+        bench.ffmpeg("-i bare.mp3 -af atrim=start_sample=1105,asetpts=N/SR/TB decoded.wav");
+        for (int startMs : List.of(4900, 7000)) {
+            transcode("joined", "'output': 'b/out.mp3', 'length_ms': 1500, 'start_ms': " + startMs);
+            assertSoundsLike("out.mp3", "decoded.wav", startMs, 1500);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"aac", "alac"})
+    void eachPieceOfAnEditListGivesItsOwnSamples(String codec) {
+        bench.ffmpeg("-i tune.wav -t 8 -c:a " + codec + " whole.m4a");
+        bench.derive("whole.m4a", "edited", file -> Forgery.mp4Showing(file, 3, 10, 170, 8, 40, 12));
+        bench.ffmpeg("-i whole.m4a -lavfi 'atrim=0.12:0.52,asetpts=N/SR/TB[a];[0]atrim=6.8:7.12,asetpts=N/SR/TB[b];"
+                + "[0]atrim=1.6:2.08,asetpts=N/SR/TB[c];[a][b][c]concat=3:0:1' pieces.wav");
+        for (int startMs : List.of(0, 500)) {
+            assertThat(transcode("edited", "'output': 'b/out.mp3', 'start_ms': " + startMs))
+                    .isEqualTo(1200 - startMs);
+            assertSoundsLike("out.mp3", "pieces.wav", startMs, 1200 - startMs);
+        }
+        attempt("edited", "'start_ms': 1200").assertFailedWithoutWriting("bad_arguments", "start_ms");
+    }
+
     /** Such frames have no times, so a hole also moves an excerpt that begins after it. */
     @ParameterizedTest
     @ValueSource(strings = {"-f adts", "-f mp3"})
@@ -233,6 +284,14 @@ class TranscodeTest {
             attempt("holed", "'length_ms': 1500, 'start_ms': " + startMs)
                     .assertFailedWithoutWriting("bad_media", "corrupt");
         }
+    }
+
+    @Test
+    void opusInWebmEndsWithoutItsPaddingWhateverTheRateOfItsOriginal() {
+        bench.ffmpeg("-i tune.wav -t 1 -ar 8000 narrow.webm");
+        bench.ffmpeg("-i narrow.webm -ac 1 -ar 48000 -f s8 decoded");
+        assertThat(transcode("narrow.webm", "'output': 'b/out.mp3'"))
+                .isCloseTo(bench.read("decoded").length / 48, within(1L));
     }
 
     @Test
