@@ -39,4 +39,7 @@ one field of libjpeg's private state.
 
 ## What was tried against it
 
-A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none. No new picture was run.
+A second reader read `jpeg_source.c` for endless loops and reads out of bounds, and found none.
+
+A third reader overwrote the tails of 960 JPEGs of ten kinds with text, one byte or noise, and garbled 800. Damage that leaves a few bytes over [often passed](461-garbled-jpegs-passed-for-ones-with-filler.md).
+None of 1,548 real pictures that came out before this fix is refused.

@@ -23,4 +23,6 @@ The rows above the cut are scaled and held too, so a small cut from the bottom o
 
 ## What was tried against it
 
-A second reader read the change, and found nothing. No new picture was run.
+A second reader read the change, and found nothing.
+
+A third reader ran 180 WebP files, from one pixel wide, with each filter of alpha and random crops and fits. Each looked like the same cut of what `dwebp` decodes.

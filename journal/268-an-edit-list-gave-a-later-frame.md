@@ -23,8 +23,11 @@ All 2,850 frames of 96 edited clips, in four codecs, had the bytes of the same f
 
 ## Cost
 
-A preview of an MP4 reads up to 16 frames past the wanted one, as one of Matroska does. Sound is still cut by FFmpeg, at whole packets: after two cuts we measured 8 ms.
+A preview of an MP4 reads up to 16 frames past the wanted one, as one of Matroska does. Sound [follows the list too](464-edited-sound-was-cut-at-whole-packets.md).
 
 ## What was tried against it
 
-A second reader read `edit_list.c` for overflows and endless loops, and found none. No clip was run.
+A second reader read `edit_list.c` for overflows and endless loops, and found none.
+
+A third reader asked for some 800 frames of random edits in 11 kinds of clip: variable and odd rates, fragments, negative offsets, open groups, intra refresh and fields.
+Every list of several pieces gave the right frames. A single edit [could leave no frame to show](465-one-edit-left-no-frame-to-show.md).

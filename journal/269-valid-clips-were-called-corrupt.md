@@ -23,4 +23,6 @@ None that we saw.
 
 ## What was tried against it
 
-A second reader read when the decoder is told to give every frame, and found nothing. No new clip was run.
+A second reader read when the decoder is told to give every frame, and found nothing.
+
+A third reader asked for every frame of three more clips with open groups (a variable rate, eight B-frames, fields), and for 80 frames of H.264 and HEVC that were trimmed into Matroska and MP4. None was refused or out of place.

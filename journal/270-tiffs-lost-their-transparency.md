@@ -25,3 +25,6 @@ Every sample passes through 16 bits. CMYK and Lab with alpha are converted befor
 ## What was tried against it
 
 A second reader read `tiff_samples.c` for overflows at each depth and for palettes that are read out of bounds, and found none.
+
+A third reader ran 137 TIFFs of random depths, alphas, planes, tiles, compressions, orders and orientations against their source. 13 differed, all with planes and either premultiplied alpha from ImageMagick
+or tiles of 16 bits from `tiffcp`. `tiffcp` itself garbles the latter, and planes with premultiplied alpha that `tiffcp` made came out right.

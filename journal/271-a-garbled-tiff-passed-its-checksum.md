@@ -23,3 +23,5 @@ The native build links Debian's libtiff, and lacks this edit like the others for
 ## What was tried against it
 
 A second reader read the edit for strips with spare rows or without a checksum, and found nothing.
+
+A third reader garbled 200 more, with tiles, planes, predictors and strips of one row. None gave a wrong picture.

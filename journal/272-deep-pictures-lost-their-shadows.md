@@ -23,3 +23,5 @@ Such pictures pay for the conversion at every pixel of the source. An interlaced
 ## What was tried against it
 
 A second reader gave it a linear profile that is a look-up table, which [still lost the shadows](357-deep-pictures-with-tables-lost-their-shadows.md).
+
+A third reader ran linear AVIFs of 10 and 12 bits that were grey, RGB, subsampled, turned or mirrored. Those of 12 bits kept all 65 levels, and that of 10 bits kept 47.

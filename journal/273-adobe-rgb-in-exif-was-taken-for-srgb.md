@@ -33,3 +33,5 @@ Those photographs take the slower way of any picture with a profile.
 ## What was tried against it
 
 A second reader read `exif.c` for offsets that point outside the data, and found none.
+
+A third reader named Adobe RGB in both byte orders, in turned, progressive and arithmetic JPEGs, and each differed from its twin in sRGB. The comparison with FFmpeg was made again, and [ours was wrong twice](466-two-small-differences-from-ffmpeg.md).

@@ -25,4 +25,6 @@ MP3, ADTS and FLAC cost one more small read, at their end.
 
 ## What was tried against it
 
-A second reader ran joined and tagged files, which were read, and cut and holed ones, which [succeeded wrongly](355-sound-was-joined-across-a-hole.md). Two joined MP3s that each have an ID3v2 tag and a length were refused, before that fix too.
+A second reader ran joined and tagged files, which were read, and cut and holed ones, which [succeeded wrongly](355-sound-was-joined-across-a-hole.md). Two joined MP3s that each have an ID3v2 tag and a length [were refused](462-joined-mp3s-were-refused.md), before that fix too.
+
+A third reader ran 49 joined pairs and 680 real clips and recordings, and changed bytes in MP3 and ADTS files thousands of times without a trap.

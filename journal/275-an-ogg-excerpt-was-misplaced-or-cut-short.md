@@ -24,3 +24,5 @@ A seek in Ogg FLAC decodes a page or two more. A file that is cut exactly betwee
 ## What was tried against it
 
 A second reader took a page out of the middle, and [the sound was joined across the gap](355-sound-was-joined-across-a-hole.md).
+
+A third reader cut, zeroed, holed and spliced Vorbis, Opus and FLAC in Ogg, and Vorbis beside video, 192 times. Each either failed or gave the bytes that the whole file gives.

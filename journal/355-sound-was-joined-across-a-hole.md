@@ -27,4 +27,9 @@ changed, of a whole MP3 with 50 KB of zeros after it, so zeros now count only if
 ## Cost
 
 A recorded stream that stops within a frame is now refused if the excerpt reaches that frame. So is an MP3 whose last frame ends in a zero and has over 2 KiB of
-zeros after it, unless its header gives its length. A shorter tail of zeros still passes in MP3. By reading, the part of the file that is gone through may be read twice.
+zeros after it, unless its header gives its length. A shorter tail of zeros [took a second fix](463-an-mp3-passed-with-a-tail-of-zeros.md). By reading, the part of the file that is gone through may be read twice.
+
+## What was tried against it
+
+A second reader cut, zeroed, holed and spliced Ogg, FLAC and ADTS files 288 times. Each either failed or gave the bytes that the whole file gives. Of 680 real clips and
+recordings, ten that succeeded before this fix are refused: nine MP3s that were cut short, and an Ogg that lacks a page.

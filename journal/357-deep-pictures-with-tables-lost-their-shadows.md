@@ -19,3 +19,7 @@ Two more cases of `UnusualPicturesTest.aDeepPictureKeepsItsShadows`, which are t
 ## Cost
 
 A steep table takes a second transform to set up, and a deep picture pays for it at every pixel of the source. That was not measured.
+
+## What was tried against it
+
+A second reader ran PNGs that were interlaced or had alpha, and TIFFs with planes, tiles, 12 bits or a turn, with a table and with curves. All kept 65 levels, or 59 at an alpha of 90%.
