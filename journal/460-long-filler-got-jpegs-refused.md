@@ -16,11 +16,11 @@ When bytes are left over, `jpeg_check_scans` reads the scans of any Huffman-code
 - The scan ends in padding, and within no run of empty blocks.
 - The scan does not end in bytes like the filler's, as it does where text has taken the place of its tail.
 - No run of empty blocks follows one that could have gone on. Noise is mostly valid codes in a progressive scan, but soon does that.
-- The filler is not itself whole units.
+- The filler is not itself whole blocks.
 
 Once the picture is whole, no further marker is read.
 
-**Arithmetic JPEGs stay refused, because there such filler is damage.** The encoder leaves out the zeros that its scan would end in, and the decoder reads the
+**Still open: arithmetic JPEGs, for which we see no safe fix.** The encoder leaves out the zeros that its scan would end in, and the decoder reads the
 filler in their place. With text as filler, `djpeg` gave another picture for 3 of 20 pictures, and for 20 of 20 that had a white margin at the bottom, where
 6 to 18% of the samples changed. Nothing marks where the filler begins, and a garbled scan that ends early leaves the same kind of bytes. `djpeg` warns of it.
 
@@ -28,9 +28,10 @@ filler in their place. With text as filler, `djpeg` gave another picture for 3 o
 
 `UnusualPicturesTest.longFillerChangesNothingInAJpegOfHuffmanCodes` holds the first reproduction, and fails with the old modules.
 `textThatHasTakenThePlaceOfAJpegsTailIsNotFiller` and `anArithmeticJpegWhosePictureIsChangedByFillerFails` guard the other side.
+`longFillerChangesNothingInAnArithmeticJpegOfNoise` is expected to fail.
 
-We gave eight such kinds of JPEG filler of text, of one byte, and of noise with and without markers. Of 512 calls, 435 were refused before, and 4 are now.
-Filler may be whole units by chance. No result for 1,548 real pictures changed.
+We gave eight such kinds of JPEG filler of text, of one byte, and of noise with and without markers. Of 512 calls, 435 were refused before, and 5 are now.
+Filler may be whole blocks by chance. No result for 1,548 real pictures changed.
 
 ## Cost
 

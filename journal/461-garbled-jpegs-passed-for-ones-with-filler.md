@@ -10,13 +10,13 @@ Up to 64 bytes before a marker were always taken for a camera's filler. But a de
 
 ## Fix
 
-Eight bytes or more are filler only if the scan before them ends in padding, or if they are not whole units. Fewer may be the rest of an encoder's last word.
+Eight bytes or more are filler only if the scan before them ends in padding. Fewer may be the rest of an encoder's last word.
 The kinds that libjpeg decodes are [read again to see that](460-long-filler-got-jpegs-refused.md).
 
 ## Test
 
-`UnusualPicturesTest.aJpegThatLeavesAFewUnitsOverMostlyFails`, which fails with the old modules. Of the 112, 49 still pass. Nearly all of those leave under
-eight bytes or stop at bits that look like padding, and so look like a whole picture with filler. Refusing them would refuse such pictures too.
+`UnusualPicturesTest.aJpegThatLeavesAFewUnitsOverMostlyFails`, which fails with the old modules. Of the 112, 42 still pass. The rule leaves those that have under
+eight bytes over or stop at bits that look like padding, and so look like a whole picture with filler. Refusing them would refuse such pictures too.
 No result for 1,548 real pictures changed.
 
 ## Cost

@@ -211,10 +211,12 @@ static int pass_units(jpeg_scan *scan, int row, int unit, int end) {
         if (has_average && jpeg->Ah != 0) bits_drop(&in, 1);
         if (has_average && jpeg->Ah == 0 && !huffman_take_change(&state.changes[i], &in, &change)) return -1;
         if (jpeg->Se > 0 && !pass_band(scan, band, &in, nonzero)) return -1;
+        scan->used_bits = jpeg_scan_used_bits(scan, &in);
+        // Where components share their tables, damage may have put us out of step by a block.
+        if (row == NO_ROW && jpeg_scan_is_at_end(scan)) return end;
       }
     }
   }
-  scan->used_bits = jpeg_scan_used_bits(scan, &in);
   return unit;
 }
 

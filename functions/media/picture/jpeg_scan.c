@@ -80,6 +80,8 @@ static bool is_at_padding(const jpeg_scan *self) {
   return (self->bytes[self->used_bits / 8] & padding) == padding;
 }
 
+bool jpeg_scan_is_at_end(const jpeg_scan *self) { return self->marker != 0 && bytes_left(self) == 0 && is_at_padding(self); }
+
 static void pass_segment(jpeg_scan *self) {
   for (self->used_bits = 8 * self->length; self->marker == 0; self->used_bits = 8 * self->length) top_up(self);
 }
@@ -133,7 +135,7 @@ static bool rest_is_picture(jpeg_scan *self, unit_reader *read) {
     hold_a_unit(self);
     self->empty_blocks = 0;
     if (read(self, NO_ROW, 0, 1) < 0 || has_overrun(self)) return false;
-    if (self->marker != 0 && bytes_left(self) == 0) return is_at_padding(self);
+    if (jpeg_scan_is_at_end(self)) return true;
   }
 }
 
@@ -168,7 +170,7 @@ static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
   // Noise, whether it is filler or damage, soon holds some marker by chance.
   int marker = self->marker;
   bool is_marker_usual = marker == END_OF_FILE || marker == JPEG_EOI || marker == TABLES_MARKER || marker == SCAN_MARKER;
-  if (left <= MAX_STRAY_BYTES && is_marker_usual) return is_stray(self) || (read != NULL && !rest_is_picture(self, read));
+  if (left <= MAX_STRAY_BYTES && is_marker_usual) return is_stray(self);
   self->has_long_filler = left > MAX_STRAY_BYTES;
   if (!is_at_padding(self) || self->has_needless_code || ends_like_the_rest(self)) return false;
   return read == NULL || !rest_is_picture(self, read);

@@ -56,6 +56,9 @@ static inline size_t jpeg_scan_last_start(const jpeg_scan *self) {
   return 8 * (self->length - (self->marker == 0 ? MAX_UNIT_BYTES : 0));
 }
 
+// Whether nothing but padding is left of the segment.
+bool jpeg_scan_is_at_end(const jpeg_scan *self);
+
 // Reads one row of units, with the restart markers in it.
 void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read);
 

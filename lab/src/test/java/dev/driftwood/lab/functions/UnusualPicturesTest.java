@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,6 +118,13 @@ class UnusualPicturesTest {
                         .isInfinite();
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Long filler that is not zeros gets an arithmetic JPEG refused", with = "extraneous bytes")
+    void longFillerChangesNothingInAnArithmeticJpegOfNoise() {
+        bench.shell("cjpeg -arithmetic noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
+        thumbnail("filled", "'max_side': 20").assertLooksLike(thumbnail("whole", "'max_side': 20"));
     }
 
     /** The decoder takes the filler for the zeros that the encoder left out, so it is not harmless. */
