@@ -17,10 +17,12 @@ and fetches those from that node. The file is deleted only once a voter has just
 ## Test
 
 In `RepairTest`: `aBlockThatOnlyAReplacedVoterHasOutlastsAnotherMove`, `aNodeThatHasLeftGivesBackABlockThatWasDamagedOnEveryVoterAfterwards` and
-`aNodeThatHasLeftGivesWhatItHasOfAFileThatIsWholeNowhereAndThenDropsIt`. Each was seen to fail on the old code. A lost block was not staged on real nodes.
+`aNodeThatHasLeftGivesWhatItHasOfAFileThatIsWholeNowhereAndThenDropsIt`. Each was seen to fail on the old code.
+On four real nodes, one block of each of 32 files that had just moved was damaged in three of its four copies, chosen at random among the old holders and always at the newcomer. Every object could be read once the spare copies had gone.
 
 ## Cost
 
 - After a move, the shard's files are read once more, spread over its voters, behind clients' reads. Each file costs a query, and each 4 MiB a call. The space is freed that much later. This was not measured.
-- A returning node makes its offers after `store.keep_replaced`, where a note had the block fetched within seconds. Until then a read of that block fails.
+- A returning node makes its offers after `store.keep_replaced`, where a note had the block fetched within seconds. Until then a read of that block fails. If it returns as a voter, the others
+  fetch from it when they next read or scrub the file.
 - `file.offer` replaces `file.is-awaited`, the query `names` gives the file's size too, and `objects/unheard/` is gone. One silent voter no longer keeps the space from being freed.

@@ -18,6 +18,9 @@ Reading writes nothing.
 
 `OutOfRoomTest.aNodeWhoseDiskTurnsReadOnlyWaitsForItAndLosesNothing` and `aWitnessFileThatTakesNoWritesNeitherStopsItsNodeNorKeepsItFromStarting`. Both were seen to fail on the old code.
 
+Outside the suite, one of four real nodes had calls fail under load. For the ledger and for the witness's records: opening with `EROFS` and `EIO`, and the synced write with `ENOSPC` and `EIO`. For the boot record: opening, writing
+and renaming with `ENOSPC`, each followed by a kill. Only `EIO` stopped the node. It always started again, nobody retired, and all 787 saved objects were read back. The making of a new record was not among these.
+
 ## Cost
 
 None. Any other failure of that write still stops the node.

@@ -11,8 +11,8 @@ Those calls were made on the request's own thread, and a wait for a disk cannot 
 
 ## Fix
 
-A file is first found by a thread of the node, and so is a version that is not remembered (`DiskLookUps`). A request waits a second for that, and then turns to another holder, or asks again until its deadline.
-A file that was found in the last ten seconds is opened directly. Cached copies are made, written and deleted by threads of the node too. One that takes over a second is done without, and so are all for the next five.
+A file is first found by a thread of the node, and so is a version that is not remembered (`DiskLookUps`). A request waits 2 s for that, and then turns to another holder, or asks again until its deadline.
+A file that was found in the last ten seconds is opened directly. Cached copies are made, written and deleted by threads of the node too. One that takes over 3 s is done without, and so are all for the next 15 s.
 
 The other calls to the disk on a request's path were gone through, by reading. Pushes, seals, pulls and renditions reach a disk only in a call whose caller has a deadline. An upload's draft is read by its couriers and
 deleted in the background. Spilled continuations and the cache of prepared modules still use the disk on their own threads, and were not changed.

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  */
 public final class DiskLookUps {
     /** Another holder can answer instead. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** The kernel is taken to remember for this long where a file is, so a busy one is opened without a change of threads. */
     private static final Duration KERNELS_MEMORY = Duration.ofSeconds(10);

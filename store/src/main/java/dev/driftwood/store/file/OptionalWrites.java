@@ -6,10 +6,11 @@ import java.time.Duration;
 
 /** Makes the writes that a reader can do without, such as those of cached copies, unless the disk is too slow. Thread-safe. */
 final class OptionalWrites {
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    /** A disk that is merely busy can take a second to make a file. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     /** Otherwise a reader would wait for a stalled disk once for every chunk. */
-    private static final Duration REST_AFTER_LATE_WRITE = Duration.ofSeconds(5);
+    private static final Duration REST_AFTER_LATE_WRITE = Duration.ofSeconds(15);
 
     private volatile Deadline restUntil = Deadline.after(Duration.ZERO);
 

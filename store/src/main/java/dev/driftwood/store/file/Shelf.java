@@ -88,7 +88,7 @@ public final class Shelf {
 
     /**
      * @throws NoSuchFileException if it is not here
-     * @throws DiskTooSlowException if the disk has not found it within a second. It goes on looking
+     * @throws DiskTooSlowException if the disk has not found it in time. It goes on looking
      */
     public CheckedFile open(StoredFile file) throws IOException {
         return open(file, System::nanoTime);
