@@ -37,13 +37,15 @@ public final class ChaosCommand implements Callable<Integer> {
             names = "--faults",
             split = ",",
             paramLabel = "KIND",
-            description = "Only these, in either case: ${COMPLETION-CANDIDATES}. Default: all but the last two.")
+            description =
+                    "Only these, in either case: ${COMPLETION-CANDIDATES}. Default: all but the last two, and for a seed"
+                            + " under 10000, those up to split.")
     Set<FaultKind> faults = new HashSet<>();
 
     @Override
     public Integer call() {
         Recording recording = load.recording();
-        Set<FaultKind> kinds = faults.isEmpty() ? FaultKind.usual() : faults;
+        Set<FaultKind> kinds = faults.isEmpty() ? FaultKind.usual(recording.seed()) : faults;
         var campaign = new Campaign(recording, cluster.over(Campaign.cluster(STORAGE_NODES, COMPUTE_NODES)), kinds);
         return CheckCommand.announce(campaign.run(), recording.dir());
     }

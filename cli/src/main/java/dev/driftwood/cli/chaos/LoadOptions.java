@@ -17,7 +17,7 @@ final class LoadOptions {
     private static final DateTimeFormatter CLOCK = DateTimeFormatter.ofPattern("HH:mm:ss");
 
     @Option(names = "--seed", paramLabel = "N", description = "Repeats a schedule. Default: a new one.")
-    long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+    long seed = ThreadLocalRandom.current().nextInt(10_000, 1_000_000);
 
     @Option(names = "--minutes", paramLabel = "N", description = "How long it lasts. Default: ${DEFAULT-VALUE}.")
     double minutes = 5;
@@ -25,8 +25,8 @@ final class LoadOptions {
     @Option(
             names = "--traffic",
             paramLabel = "KIND",
-            description =
-                    "mixed, throngs, hot_key, transfers, viral, routed, triggers or outage. Default: mixed, but outage in an outage.")
+            description = "mixed, throngs, hot_key, transfers, viral, routed, triggers, races or outage."
+                    + " Default: races, but mixed for a seed under 10000, and outage in an outage.")
     @Nullable
     Traffic traffic;
 
@@ -38,7 +38,7 @@ final class LoadOptions {
     Path dir;
 
     Recording recording() {
-        return recording(Traffic.MIXED);
+        return recording(Recording.isShort(seed) ? Traffic.MIXED : Traffic.RACES);
     }
 
     Recording recording(Traffic usual) {

@@ -39,7 +39,7 @@ import java.util.Optional;
  * "epoch" -> its epoch in decimal, so that asking whether anything changed costs the same in any cluster
  * </pre>
  */
-final class MapMachine implements Machine {
+public final class MapMachine implements Machine {
     static final MachineId ID = new MachineId(1);
 
     private static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");

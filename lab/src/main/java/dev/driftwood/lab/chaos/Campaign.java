@@ -48,7 +48,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
     public Report run() {
         return run(
                 Stage.mayHaveDisks(),
-                (stage, workload) -> new Nemesis(stage, workload::awaitAWrite, recording.progress())
+                (stage, workload) -> new Nemesis(stage, workload, recording.progress())
                         .run(kinds, recording.seed(), recording.length()));
     }
 
@@ -76,7 +76,7 @@ public record Campaign(Recording recording, ClusterSpec spec, Set<FaultKind> kin
                 Workload workload = recording.prepare(clients);
                 play(stage, workload, plot);
                 recording.audit(workload, history);
-                stage.supervise();
+                stage.inspect();
             }
             cluster.nodes().forEach(node -> Folders.delete(node.dataDir()));
         }

@@ -40,6 +40,14 @@ public record Recording(
         }
     }
 
+    /**
+     * A seed of up to four digits leaves out, by default, the faults that combine others and the races of
+     * {@link Traffic#RACES}. The journal's seeds are such, and must go on meaning the same runs.
+     */
+    public static boolean isShort(long seed) {
+        return seed < 10_000;
+    }
+
     /** Records against a running cluster, whose faults someone else makes, and ends before the load does. */
     public void against(ClusterFile cluster) {
         List<DriftwoodClient> nodes = cluster.clients();
@@ -76,7 +84,7 @@ public record Recording(
         progress.accept("deploying functions and uploading media");
         var media = new CorpusSpec(seed, MEDIA_OBJECTS, MEDIA_MEDIAN_BYTES, CorpusSpec.REFERENCE_SIGMA);
         var workload = new Workload(clients, Corpus.generate(media, dir.resolve("media")), seed);
-        workload.prepare(traffic);
+        workload.prepare(traffic, dir.resolve("media"));
         return workload;
     }
 

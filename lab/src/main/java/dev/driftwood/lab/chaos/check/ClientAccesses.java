@@ -30,7 +30,11 @@ final class ClientAccesses {
             case Request.Delete _ -> write(key, by, new Change.Remove(), Request.ALWAYS, call.reply());
             case Request.Get _, Request.Download _ -> read(key, by, call.reply());
             case Request.Listing _ -> listing(key, by, call.reply(), keys);
-            case Request.Trespass _,
+            case Request.Complete _,
+                    Request.Abort _,
+                    Request.CreateBucket _,
+                    Request.DeleteBucket _,
+                    Request.Trespass _,
                     Request.Replicas _,
                     Request.Deploy _,
                     Request.Watch _,
@@ -47,10 +51,13 @@ final class ClientAccesses {
             case Problem(int status, String _)
             when status == 412 -> Stream.of(refusal, new Glimpse(key, by, new Sign.Failed(condition)));
             case Problem(int status, String _) when status == 404 -> Stream.of(refusal, missing(key, by));
-            case Problem(int status, String _) when status != 500 && status != 504 -> Stream.of(refusal);
-            case Reply.NeverSent _ -> Stream.of(refusal);
-            default -> Stream.of(new Access.Doubt(key, by, change, condition));
+            default -> Stream.of(leavesDoubt(reply) ? new Access.Doubt(key, by, change, condition) : refusal);
         };
+    }
+
+    static boolean leavesDoubt(Reply reply) {
+        return reply instanceof Reply.Silence
+                || (reply instanceof Problem(int status, String _) && (status == 500 || status == 504));
     }
 
     private static Stream<Access> read(String key, Actor by, Reply reply) {

@@ -2,7 +2,6 @@ package dev.driftwood.lab.chaos.check;
 
 import static dev.driftwood.lab.chaos.check.Invocation.says;
 
-import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Span;
@@ -19,6 +18,12 @@ import java.util.Set;
 final class CompletionCheck {
     /** The other failures have causes that no waiting can cure: a full disk, or a version that has been collected. */
     private static final Set<String> GIVING_UP = Set.of("timed_out", "too_many_attempts");
+
+    /** No invocation is given less time. */
+    private static final long LEAST_TIME_LIMIT_MICROS = 18_000_000;
+
+    /** A shard whose nodes are back has a leader within this time. */
+    private static final long ELECTION_MICROS = 5_000_000;
 
     private CompletionCheck() {}
 
@@ -45,21 +50,24 @@ final class CompletionCheck {
         Span life = invocation.life();
         Set<String> keys = invocation.keys();
         boolean slowed = conditions.faultsIn(life).anyMatch(Fault::onlySlows);
-        if (slowed && !conditions.allowedSuccess(life, keys)) {
-            return true;
-        }
-        Span mayHaveFailed =
-                wasLeftToWait(invocation) ? invocation.ending().orElseThrow().span() : life;
-        return conditions.reachable().outlasted(mayHaveFailed, invocation.id(), keys);
+        return (slowed && !conditions.healthy().heldThroughout(life, keys))
+                || conditions.healthy().outlasted(whenItMayHaveFailed(invocation), invocation.id(), keys);
     }
 
-    /** It was still pending after the time to an outcome, so its home had chosen not to fail it. */
-    private static boolean wasLeftToWait(Invocation invocation) {
-        long accepted = invocation.acceptance().orElseThrow().span().end();
-        return invocation.calls().stream()
+    private static Span whenItMayHaveFailed(Invocation invocation) {
+        Span life = invocation.life();
+        long lastPending = invocation.calls().stream()
                 .filter(call -> says(call, standing -> standing.state().equals("pending")))
-                .map(Call::span)
-                .anyMatch(
-                        span -> new Span(accepted, span.start()).length().compareTo(OutcomeCheck.TIME_TO_OUTCOME) > 0);
+                .mapToLong(call -> call.span().start())
+                .max()
+                .orElse(life.start());
+        long accepted = invocation.acceptance().orElseThrow().span().end();
+        if (new Span(accepted, lastPending).length().compareTo(OutcomeCheck.TIME_TO_OUTCOME) > 0) {
+            // Its home had chosen to let it wait.
+            return invocation.ending().orElseThrow().span();
+        }
+        boolean timedOut = invocation.outcome().orElseThrow().errorCode().equals("timed_out");
+        long earliest = Math.max(lastPending, life.start() + (timedOut ? LEAST_TIME_LIMIT_MICROS : 0));
+        return new Span(Math.min(earliest, life.end()) - ELECTION_MICROS, life.end());
     }
 }

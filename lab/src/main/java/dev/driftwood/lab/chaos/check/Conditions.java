@@ -1,64 +1,72 @@
 package dev.driftwood.lab.chaos.check;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.function.Predicate.not;
 
 import dev.driftwood.lab.chaos.history.Event.Placement;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Span;
-import java.util.Collection;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * What the faults of a history left of the cluster at each moment, which decides what was promised then.
  *
- * @param reachable counts a starved node, and a node with a slow disk, as part of a majority. An outcome is due in
- *     time from such a majority
+ * <p>A fault is over when it has been undone, and a restarted node then has fixed times to come back. A node can shorten
+ * those by being quick, but cannot lengthen them by saying that it is not ready.
+ *
+ * @param faults each lasts until its nodes had to be ready
+ * @param reachable counts a node that is slow, or still warming up, as part of a majority. An outcome is due in time
+ *     from such a majority
  * @param healthy does not count them. Success is due only from such a majority
+ * @param readable is the same, but counts a node whose disk is full
  */
 record Conditions(
-        Topology topology, List<Placement> placements, List<Fault> faults, Majority reachable, Majority healthy) {
+        Topology topology,
+        List<Fault> faults,
+        List<WitnessWait> waits,
+        Majority reachable,
+        Majority healthy,
+        Majority readable) {
+    /** A process that has not opened its port cannot be reached. */
+    private static final Duration TIME_TO_LISTEN = Duration.ofSeconds(10);
+
+    /** That, and the 8 s for which a node may warm up. */
+    private static final Duration TIME_TO_BE_READY = Duration.ofSeconds(20);
+
+    /** A replica that was destroyed is no part of a majority until it has been made again. A campaign has little data. */
+    private static final Duration TIME_TO_REPAIR = Duration.ofSeconds(60);
+
     static Conditions of(History history) {
         var topology = new Topology(history);
         List<Placement> placements = history.all(Placement.class);
-        List<Fault> faults = history.faults();
-        List<Fault> outages =
-                faults.stream().filter(fault -> !fault.onlySlows()).toList();
+        List<Fault> faults = history.faults().stream()
+                .map(fault -> fault.prolonged(TIME_TO_LISTEN, TIME_TO_BE_READY, TIME_TO_REPAIR))
+                .toList();
+        List<Fault> outages = history.faults().stream()
+                .filter(not(Fault::leavesNodesVoting))
+                .map(fault -> fault.prolonged(TIME_TO_LISTEN, Duration.ZERO, TIME_TO_REPAIR))
+                .toList();
+        List<WitnessWait> waits = WitnessWait.among(topology, placements, outages);
+        List<Fault> harmingReads =
+                faults.stream().filter(not(Fault::fillsADisk)).toList();
         return new Conditions(
                 topology,
-                placements,
                 faults,
-                new Majority(topology, placements, outages),
-                new Majority(topology, placements, faults));
+                waits,
+                new Majority(topology, placements, outages, waits),
+                new Majority(topology, placements, faults, waits),
+                new Majority(topology, placements, harmingReads, waits));
     }
 
-    /** Whether work on these keys had to succeed. While any node is starved, work must end in time but may fail. */
-    boolean allowedSuccess(Span span, Collection<String> keys) {
-        return healthy.heldThroughout(span, keys) && faultsIn(span).noneMatch(Fault::starves);
-    }
-
-    /**
-     * Whether the faults in a span left an island of two: of the nodes that hold shards, at most two could reach one another, and
-     * they lacked some shard's majority. A node needs two others as its witnesses, so nothing is promised there.
-     */
-    boolean leftOnlyTwoHolders(Span span) {
-        Set<String> away = faultsIn(span)
-                .filter(Fault::takesNodesAway)
-                .flatMap(fault -> fault.nodes().stream())
-                .collect(toSet());
-        List<Placement.Shard> shards = placements.reversed().stream()
-                .filter(placement -> placement.time() <= span.end())
-                .findFirst()
-                .map(Placement::shards)
-                .orElse(List.of());
-        Stream<String> holders = shards.stream().flatMap(shard -> shard.nodes().stream());
-        return topology.racksOf(away.stream()) > 1
-                && shards.stream()
-                        .anyMatch(shard ->
-                                shard.nodes().stream().filter(away::contains).count() > 1)
-                && holders.filter(node -> !away.contains(node)).distinct().count() <= 2;
+    /** As the other half sees each cut into halves. */
+    static Conditions acrossTheCutsOf(History history) {
+        var topology = new Topology(history);
+        List<Fault> faults = history.faults().stream()
+                .map(fault -> fault.cutsInTwo() ? fault.on(topology.allBut(fault.nodes())) : fault)
+                .toList();
+        return of(new History(history.events(), faults));
     }
 
     Stream<Fault> faultsIn(Span span) {

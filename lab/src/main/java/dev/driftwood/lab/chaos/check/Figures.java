@@ -61,7 +61,7 @@ public record Figures(
                 .filter(invocation -> invocation.acceptance().isPresent())
                 .toList();
         List<Invocation> withMajority = accepted.stream()
-                .filter(invocation -> conditions.allowedSuccess(invocation.life(), invocation.keys()))
+                .filter(invocation -> conditions.healthy().heldThroughout(invocation.life(), invocation.keys()))
                 .toList();
         List<Invocation> followed =
                 invocations.stream().filter(Figures::wasFollowed).toList();
@@ -104,7 +104,7 @@ public record Figures(
 
     private static boolean isDefinite(Call call) {
         return switch (call.reply()) {
-            case Reply.Problem(int status, String _) -> status == 404 || status == 412;
+            case Reply.Problem(int status, String _) -> status == 404 || status == 409 || status == 412;
             case Reply.Silence _ -> false;
             default -> true;
         };

@@ -44,6 +44,10 @@ record Invocation(String id, List<Call> calls) {
         return sends().noneMatch(send -> ((Invoke) send.request()).script().meantToFail());
     }
 
+    boolean takesALock() {
+        return sends().anyMatch(send -> ((Invoke) send.request()).function().equals(Invoke.COUNTER));
+    }
+
     /** Its id, which picks its home, and every object that it may read or write. */
     Set<String> keys() {
         return idAndKeysOf(_ -> true);

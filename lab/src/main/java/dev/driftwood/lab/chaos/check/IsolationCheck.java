@@ -7,6 +7,7 @@ import dev.driftwood.lab.chaos.check.Figures.Share;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Event.Saturation;
 import dev.driftwood.lab.chaos.history.Fault;
+import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
@@ -20,17 +21,17 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Whether a fault stayed where it happened: from 10 s into any fault, calls whose shards all have a majority are 99% on
- * time.
+ * Whether a fault stayed where it happened, and ended when it was undone: from 10 s into any fault, and between faults,
+ * calls whose shards all have a majority are 99% on time.
  *
  * <p>The calls that are judged are gets, puts, deletes and the first send of each invocation, where the node that was
- * asked is not itself impaired. A refusal is not on time.
+ * asked is not itself impaired. A refusal is not on time. Both sides of a cut into halves are judged.
  *
- * <p>The promise holds only while the surviving nodes have the CPU for their load. So in a short fault, calls are left
- * out while a survivor's cores are saturated, as they are on one host whenever other nodes restart. A sustained outage
- * gets no such excuse, because a cluster can saturate itself with retries: its load must be chosen to fit the survivors.
+ * <p>The promise holds only while the surviving nodes have the CPU for their load. On one host they may not, while a node
+ * that has just been started compiles its code. So calls are then left out while a survivor's cores are saturated. No
+ * other time gets that excuse, and nor does a sustained outage, because a cluster can saturate itself with retries.
  *
- * <p>Nor does it hold on {@linkplain Conditions#leftOnlyTwoHolders an island of two nodes}. Those calls are counted apart.
+ * <p>Calls that are left out for that, or for a {@link WitnessWait}, are counted under its name.
  */
 final class IsolationCheck {
     static final Duration ON_TIME = Duration.ofSeconds(1);
@@ -47,30 +48,43 @@ final class IsolationCheck {
     /** A queue that built up while the cores were saturated takes a moment to drain. */
     private static final long DRAINING_MICROS = 2_000_000;
 
+    /** For so long after its start, a node spends much of its CPU on compiling. */
+    private static final long COMPILING_MICROS = 60_000_000;
+
+    private static final String COMPILING = "saturated cores after a node's start";
+
     private final Conditions conditions;
+    private final Conditions acrossTheCuts;
     private final List<Saturation> saturations;
     private final Duration onTime;
+    private final long loadBegan;
     private final List<Call> duringFaults = new ArrayList<>();
     private final List<Call> betweenFaults = new ArrayList<>();
-    private final List<Call> onIslandsOfTwo = new ArrayList<>();
+    private final Map<String, List<Call>> excused = new TreeMap<>();
 
     /** How the calls fared that a fault should not have touched. */
     public record Bystanders(String during, Share onTime, Share succeeded) {}
 
+    /** @param load in the order in which it was sent */
     IsolationCheck(
-            List<Call> load,
-            List<Invocation> invocations,
-            Conditions conditions,
-            List<Saturation> saturations,
-            Duration onTime) {
+            History history, List<Call> load, List<Invocation> invocations, Conditions conditions, Duration onTime) {
         this.conditions = conditions;
-        this.saturations = saturations;
+        this.acrossTheCuts = Conditions.acrossTheCutsOf(history);
+        this.saturations = history.all(Saturation.class);
         this.onTime = onTime;
+        this.loadBegan =
+                invocations.isEmpty() ? 0 : invocations.getFirst().life().start();
+        // A write waits for a closing bucket, and a program for its lock, by design.
+        Set<String> closing = BucketCheck.deletedAmong(load);
         load.stream()
                 .filter(ReplyCheck::isSmallObjectRequest)
+                .filter(call ->
+                        !closing.contains(BucketCheck.bucketOf(call.request().subject())))
                 .forEach(call -> classify(call, Set.of(call.request().subject())));
-        invocations.forEach(
-                invocation -> invocation.sends().findFirst().ifPresent(send -> classify(send, invocation.keys())));
+        invocations.stream()
+                .filter(invocation -> !invocation.takesALock())
+                .forEach(invocation ->
+                        invocation.sends().findFirst().ifPresent(send -> classify(send, invocation.keys())));
     }
 
     /** Each fault is judged alone, and then all together, since a short one has few calls. */
@@ -78,19 +92,20 @@ final class IsolationCheck {
         List<Violation> ofEach = conditions.faults().stream()
                 .flatMap(fault -> judge(fault.name(), during(fault)))
                 .toList();
-        return ofEach.isEmpty() ? judge("all faults", duringFaults).toList() : ofEach;
+        return Stream.concat(
+                        ofEach.isEmpty() ? judge("all faults", duringFaults) : ofEach.stream(),
+                        judge("no fault", betweenFaults))
+                .toList();
     }
 
     List<Bystanders> figures() {
         var figures = new ArrayList<Bystanders>();
         figures.add(figuresOf("no fault", betweenFaults));
         figures.add(figuresOf("all faults", duringFaults));
-        if (!onIslandsOfTwo.isEmpty()) {
-            figures.add(figuresOf("faults that left only two storage nodes, which are exempt", onIslandsOfTwo));
-        }
         conditions.faults().stream()
                 .filter(Fault::sustained)
                 .forEach(fault -> figures.add(figuresOf(fault.name(), during(fault))));
+        excused.forEach((excuse, calls) -> figures.add(figuresOf(excuse + ", which is excused", calls)));
         return figures;
     }
 
@@ -98,41 +113,50 @@ final class IsolationCheck {
         long sent = call.span().start();
         long due = sent + onTime.toNanos() / 1000;
         var recently = new Span(sent - GRACE_MICROS, due);
+        Conditions seen =
+                conditions.faultsOn(call.node(), recently).anyMatch(Fault::cutsInTwo) ? acrossTheCuts : conditions;
+        boolean reads = call.request() instanceof Request.Get;
         if (hungUpEarly(call)
-                || !conditions.faultsOn(call.node(), recently).allMatch(Fault::slowsADisk)
-                || !conditions.healthy().heldThroughout(recently, keys)
-                || conditions.faultsIn(recently).anyMatch(fault -> fault.span().start() > recently.start())) {
+                || recently.start() < loadBegan
+                || seen.faultsIn(recently).anyMatch(fault -> fault.span().start() > recently.start())
+                || !seen.faultsOn(call.node(), recently)
+                        .allMatch(fault -> fault.slowsADisk() || (reads && fault.fillsADisk()))) {
             return;
         }
-        List<Fault> inForce = conditions.faultsIn(new Span(sent, sent)).toList();
-        if (inForce.isEmpty()) {
-            betweenFaults.add(call);
-        } else if (conditions.leftOnlyTwoHolders(recently)) {
-            onIslandsOfTwo.add(call);
-        } else if (inForce.stream().anyMatch(Fault::sustained)
-                || !survivorsLackedCpu(new Span(sent - DRAINING_MICROS, due))) {
-            duringFaults.add(call);
+        Majority majority = reads ? seen.readable() : seen.healthy();
+        List<Fault> inForce = seen.faultsIn(new Span(sent, sent)).toList();
+        if (!majority.heldThroughout(recently, keys)) {
+            majority.waitThatAloneStopped(recently, keys).ifPresent(wait -> excuse(call, wait.name()));
+        } else if (inForce.stream().noneMatch(Fault::sustained)
+                && survivorsLackedCpu(new Span(sent - DRAINING_MICROS, due))) {
+            excuse(call, COMPILING);
+        } else {
+            (inForce.isEmpty() ? betweenFaults : duringFaults).add(call);
         }
+    }
+
+    private void excuse(Call call, String why) {
+        excused.computeIfAbsent(why, _ -> new ArrayList<>()).add(call);
     }
 
     private boolean hungUpEarly(Call call) {
-        return call.reply() instanceof Reply.Silence(String why)
-                && why.contains("HttpTimeoutException")
-                && isPrompt(call);
+        return call.reply() instanceof Reply.Silence silence && silence.isTheClientsChoice() && isPrompt(call);
     }
 
     private boolean survivorsLackedCpu(Span span) {
-        return saturations.stream()
-                .filter(saturation -> saturation.span().overlaps(span))
-                .flatMap(saturation -> saturation.nodes().stream())
-                .anyMatch(node -> conditions.wasFit(node, span));
+        var lately = new Span(span.start() - COMPILING_MICROS, span.end());
+        boolean someNodeIsNew =
+                lately.start() < loadBegan || conditions.faultsIn(lately).anyMatch(Fault::restarts);
+        return someNodeIsNew
+                && saturations.stream()
+                        .filter(saturation -> saturation.span().overlaps(span))
+                        .flatMap(saturation -> saturation.nodes().stream())
+                        .anyMatch(node -> conditions.wasFit(node, span));
     }
 
     private List<Call> during(Fault fault) {
-        Span span = fault.span();
         return duringFaults.stream()
-                .filter(call ->
-                        span.start() <= call.span().start() && call.span().start() <= span.end())
+                .filter(call -> fault.span().includes(call.span().start()))
                 .toList();
     }
 

@@ -5,14 +5,15 @@ import static java.util.stream.Collectors.toSet;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.lab.chaos.history.Event.Placement;
 import dev.driftwood.lab.chaos.history.Fault;
+import dev.driftwood.lab.chaos.history.Script;
 import dev.driftwood.lab.chaos.history.Span;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 /**
  * When each shard had a majority of replicas that no fault impaired.
  *
- * <p>A shard's majority is in doubt while two of the nodes that hold it, or that it is moving to, are impaired. It is
+ * <p>A shard's majority is in doubt while two of the nodes that hold it, or that it is moving to, are impaired, or
+ * while its nodes must {@linkplain WitnessWait wait for witnesses}. Otherwise it is
  * never in doubt while the impaired storage nodes are all in one rack, because replicas are promised to be in separate
  * racks. If the history does not say where the replicas were, any two impaired racks put every shard in doubt.
  *
@@ -39,31 +41,62 @@ final class Majority {
 
     private final boolean knowsPlacements;
 
-    /** A span in which the same shards are in doubt, given by the hashes that they cover. */
-    private record Outage(Span span, LongPredicate inDoubt) {}
+    /**
+     * A span in which the same shards are in doubt.
+     *
+     * @param possible where the replicas may have been
+     */
+    private record Outage(Span span, List<Placement> possible, Set<String> impaired, Optional<WitnessWait> witnesses) {
+        boolean touches(Collection<String> keys) {
+            return possible.isEmpty() || holdersOf(keys).anyMatch(nodes -> areImpaired(nodes) || haveToWait(nodes));
+        }
+
+        Stream<List<String>> holdersOf(Collection<String> keys) {
+            return possible.stream()
+                    .flatMap(placement -> keys.contains(Script.EVERY_KEY)
+                            ? placement.shards().stream().map(Placement.Shard::nodes)
+                            : keys.stream().map(key -> placement.nodesOf(hashOf(key))));
+        }
+
+        boolean areImpaired(List<String> holders) {
+            return holders.stream().filter(impaired::contains).count() > 1;
+        }
+
+        boolean haveToWait(List<String> holders) {
+            return witnesses.filter(current -> current.stops(holders)).isPresent();
+        }
+    }
 
     /** @param placements in order of time */
-    Majority(Topology topology, List<Placement> placements, List<Fault> faults) {
+    Majority(Topology topology, List<Placement> placements, List<Fault> faults, List<WitnessWait> waits) {
         this.knowsPlacements = !placements.isEmpty();
         var changes = new TreeSet<Long>();
-        faults.forEach(fault ->
-                changes.addAll(List.of(fault.span().start(), fault.span().end())));
+        Stream.concat(faults.stream().map(Fault::span), waits.stream().map(WitnessWait::span))
+                .forEach(span -> changes.addAll(List.of(span.start(), span.end())));
         placements.forEach(
                 placement -> changes.addAll(List.of(placement.time() - PLACEMENT_LAG_MICROS, placement.time())));
         for (long start : changes) {
             Long end = changes.higher(start);
             Set<String> impaired = faults.stream()
-                    .filter(fault -> fault.span().start() <= start
-                            && start < fault.span().end())
+                    .filter(fault -> fault.span().includes(start))
                     .flatMap(fault -> fault.nodes().stream())
                     .collect(toSet());
-            if (end != null && topology.racksOf(impaired.stream()) > 1) {
-                List<Placement> possible = possibleAt(start, placements);
-                LongPredicate inDoubt = hash -> possible.isEmpty()
-                        || possible.stream().anyMatch(placement -> lacksMajority(placement, hash, impaired));
-                outages.add(new Outage(new Span(start, end), inDoubt));
+            Optional<WitnessWait> wait =
+                    waits.stream().filter(each -> each.span().includes(start)).findFirst();
+            if (end != null && (wait.isPresent() || topology.racksOf(impaired.stream()) > 1)) {
+                outages.add(new Outage(new Span(start, end), possibleAt(start, placements), impaired, wait));
             }
         }
+    }
+
+    /** The wait for witnesses that is all that kept the shards of these keys from having a majority, if one is. */
+    Optional<WitnessWait> waitThatAloneStopped(Span span, Collection<String> keys) {
+        List<Outage> met = outages.stream()
+                .filter(outage -> outage.span().overlaps(span) && outage.touches(keys))
+                .toList();
+        return met.stream().anyMatch(outage -> outage.holdersOf(keys).anyMatch(outage::areImpaired))
+                ? Optional.empty()
+                : met.stream().flatMap(outage -> outage.witnesses().stream()).findFirst();
     }
 
     boolean heldThroughout(Span span, Collection<String> keys) {
@@ -99,7 +132,7 @@ final class Majority {
     private Stream<Span> outagesOf(Span span, Collection<String> keys) {
         return outages.stream()
                 .filter(outage -> outage.span().overlaps(span))
-                .filter(outage -> keys.stream().mapToLong(Majority::hashOf).anyMatch(outage.inDoubt()))
+                .filter(outage -> outage.touches(keys))
                 .map(Outage::span);
     }
 
@@ -122,9 +155,5 @@ final class Majority {
             }
         }
         return possible;
-    }
-
-    private static boolean lacksMajority(Placement placement, long hash, Set<String> impaired) {
-        return placement.nodesOf(hash).stream().filter(impaired::contains).count() > 1;
     }
 }

@@ -3,6 +3,7 @@ package dev.driftwood.lab.chaos.check;
 import static dev.driftwood.lab.chaos.check.Invocation.says;
 
 import dev.driftwood.lab.chaos.history.Event.Call;
+import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request.Find;
 import dev.driftwood.lab.chaos.history.Request.Invoke;
@@ -26,8 +27,9 @@ final class OutcomeCheck {
     private static final long ACCEPTING_MICROS = 2_000_000;
 
     private static final String DIVERGED = "replay_diverged";
-    private static final Set<String> PLATFORMS_FAILURES =
-            Set.of("timed_out", "too_many_attempts", "version_gone", "disk_full");
+
+    /** The least for which any campaign keeps a replaced version. */
+    private static final Duration REPLACED_VERSIONS_KEPT = Duration.ofSeconds(90);
 
     private final Invocation invocation;
     private final Conditions conditions;
@@ -116,13 +118,23 @@ final class OutcomeCheck {
         boolean valid = invocation.candidates().stream()
                 .noneMatch(request -> request.script().meantToFail());
         String code = outcome.errorCode();
-        boolean blamed = (!outcome.succeeded() && !PLATFORMS_FAILURES.contains(code))
+        boolean blamed = (!outcome.succeeded() && !mayThePlatformSay(code))
                 || invocation.sends().anyMatch(send -> says(send, standing -> standing.status() == 422));
         if (code.equals(DIVERGED)) {
             broke(Promise.RIGHT_RESULT, "it did not repeat what it had done: " + outcome.error());
         } else if (valid && blamed) {
-            broke(Promise.RIGHT_RESULT, "a valid request failed as the function's fault: " + outcome.error());
+            broke(Promise.RIGHT_RESULT, "a valid request failed without cause: " + outcome.error());
         }
+    }
+
+    private boolean mayThePlatformSay(String code) {
+        Span life = invocation.life();
+        return switch (code) {
+            case "timed_out", "too_many_attempts" -> true;
+            case "version_gone" -> life.length().compareTo(REPLACED_VERSIONS_KEPT) >= 0;
+            case "disk_full" -> conditions.faultsIn(life).anyMatch(Fault::fillsADisk);
+            default -> false;
+        };
     }
 
     /** A 409 says that the key belongs to another request, so there must be one, and this one must never win. */

@@ -46,6 +46,7 @@ final class Replay {
     static Optional<Replay> of(Invocation invocation) {
         return invocation
                 .outcome()
+                .filter(_ -> !invocation.takesALock())
                 .flatMap(outcome -> invocation.winners().stream()
                         .map(request -> new Replay(invocation, request, outcome))
                         .min(Comparator.comparingInt(replay -> replay.violations.size())));

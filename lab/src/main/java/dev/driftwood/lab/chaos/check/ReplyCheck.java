@@ -1,6 +1,7 @@
 package dev.driftwood.lab.chaos.check;
 
 import dev.driftwood.lab.chaos.history.Event.Call;
+import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Reply.Standing;
 import dev.driftwood.lab.chaos.history.Request;
@@ -21,7 +22,7 @@ final class ReplyCheck {
             "refused", Set.of(409, 429, 503),
             "unknown", Set.of(504));
     private static final Set<Integer> STATUSES_WITHOUT_RECORD = Set.of(404, 429, 503, 504);
-    private static final Set<Integer> OBJECT_PROBLEMS = Set.of(404, 412, 429, 500, 503, 504, 507);
+    private static final Set<Integer> OBJECT_PROBLEMS = Set.of(404, 412, 429, 503, 504, 507);
     private static final Set<Integer> REBUFFS = Set.of(401, 403, 429, 503, 504);
 
     /** The time in which holders take a large body does not count, and a client cannot tell how long that was. */
@@ -36,11 +37,13 @@ final class ReplyCheck {
         if (!isDocumented(call)) {
             return broken(Promise.EXPLICIT, call, "gave a reply that no document allows: " + call.reply());
         }
-        if (isSmallObjectRequest(call)
-                && call.span().length().compareTo(TIME_TO_REPLY) > 0
-                && conditions
-                        .faultsOn(call.node(), call.span())
-                        .allMatch(fault -> fault.kind().startsWith("cut"))) {
+        if (conditions.faultsOn(call.node(), call.span()).anyMatch(Fault::stopsProcesses)) {
+            return Optional.empty();
+        }
+        if (call.reply() instanceof Reply.Silence silence && !silence.isTheClientsChoice()) {
+            return broken(Promise.EXPLICIT, call, "dropped the connection: " + silence.why());
+        }
+        if (isSmallObjectRequest(call) && call.span().length().compareTo(TIME_TO_REPLY) > 0) {
             return broken(Promise.EXPLICIT, call, "took " + call.span().length().toSeconds() + " s: " + call.reply());
         }
         return Optional.empty();
@@ -57,6 +60,8 @@ final class ReplyCheck {
             when call.request() instanceof Request.Trespass -> REBUFFS.contains(problem.status());
             case Reply.Problem problem
             when call.request() instanceof Request.Deploy && problem.status() == DeploymentCheck.OVERTAKEN -> true;
+            case Reply.Problem problem
+            when call.request() instanceof Request.DeleteBucket && problem.status() == 409 -> true;
             case Reply.Problem problem -> OBJECT_PROBLEMS.contains(problem.status());
             default -> true;
         };

@@ -3,8 +3,10 @@ package dev.driftwood.lab.chaos.check;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import dev.driftwood.lab.chaos.check.IsolationCheck.Bystanders;
+import dev.driftwood.lab.chaos.history.Event;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Fault;
 import dev.driftwood.lab.chaos.history.History;
@@ -64,7 +66,7 @@ public record Report(History history, Verdict verdict) {
                         figures.gaveUpAfterWriting(),
                         seconds(figures.longestToOutcome()),
                         seconds(figures.longestWithMajority())));
-        text.append(triggers()).append(isolation()).append('\n');
+        text.append(triggers()).append(replicas()).append(isolation()).append('\n');
         for (Promise promise : Promise.values()) {
             List<Violation> broken = broken(promise);
             String finding = broken.isEmpty() ? "kept" : "BROKEN x" + broken.size();
@@ -77,8 +79,11 @@ public record Report(History history, Verdict verdict) {
     }
 
     private String triggers() {
-        long lines = history.all(Call.class).stream()
+        long lines = history.calls().stream()
                 .filter(call -> call.request() instanceof Request.Tally)
+                .collect(toMap(Call::request, call -> call, (_, later) -> later))
+                .values()
+                .stream()
                 .mapToLong(call -> call.reply() instanceof Reply.Found found && found.lines() != null
                         ? found.lines().size()
                         : 0)
@@ -86,11 +91,20 @@ public record Report(History history, Verdict verdict) {
         return lines == 0 ? "" : "Writes by triggers           %,d%n%n".formatted(lines);
     }
 
+    private String replicas() {
+        long compared = ReplicaCheck.comparedAmong(history.all(Event.Replica.class));
+        return compared == 0 ? "" : "Replicas compared at the end %,d%n%n".formatted(compared);
+    }
+
     private String isolation() {
         var text = new StringBuilder("Calls to shards with a majority\n");
         for (Bystanders calls : verdict.bystanders()) {
             text.append("  during %s: %s on time, %s succeeded%n"
                     .formatted(calls.during(), calls.onTime(), calls.succeeded()));
+        }
+        for (WitnessWait wait : verdict.excuses()) {
+            text.append("Excused for %s: %s, in which %s waited for %s%n"
+                    .formatted(seconds(wait.span().length()), wait.name(), wait.waiting(), wait.away()));
         }
         for (MemoryCheck memory : MemoryCheck.among(history)) {
             text.append("Memory of %s during %s: %s%n"

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.chaos.history.Event.Node;
 import dev.driftwood.lab.chaos.history.History;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -27,6 +28,17 @@ final class Topology {
                 .map(node -> spansRacks ? node.rack() : node.name())
                 .distinct()
                 .count();
+    }
+
+    Stream<String> storage() {
+        return storage(nodes.keySet().stream()).map(Node::name);
+    }
+
+    List<String> allBut(List<String> names) {
+        return nodes.keySet().stream()
+                .filter(name -> !names.contains(name))
+                .sorted()
+                .toList();
     }
 
     private Stream<Node> storage(Stream<String> names) {

@@ -3,6 +3,8 @@ package dev.driftwood.lab.chaos.check;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
+import dev.driftwood.lab.chaos.history.Span;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -102,6 +104,39 @@ final class TriggerCheck {
         return violations;
     }
 
+    /**
+     * A triggered invocation is timed from the reply to the write that caused it, since no client sees it accepted. Its
+     * object is written just once, so it has no other invocation to wait for.
+     */
+    static List<Violation> lateAmong(List<Call> calls, Conditions conditions) {
+        Map<String, Call> writes = new HashMap<>();
+        Map<String, Violation> late = new TreeMap<>();
+        for (Call call : calls) {
+            String object = call.request().subject();
+            Call write = writes.get(object);
+            if (call.request() instanceof Request.Put && call.reply() instanceof Reply.Saved) {
+                writes.put(object, call);
+            } else if (call.request() instanceof Request.Tally tally
+                    && write != null
+                    && write.span().precedes(call.span())
+                    && lacksTheLastLine(call, write)) {
+                var span = new Span(write.span().end(), call.span().start());
+                Duration waited = conditions.reachable().longestWithin(span, List.of(object, tally.key()));
+                if (waited.compareTo(OutcomeCheck.TIME_TO_OUTCOME) > 0) {
+                    String what = "trigger %s had not finished with it after %d s with a majority"
+                            .formatted(tally.trigger(), waited.toSeconds());
+                    late.put(object, new Violation(Promise.ANSWER, object, span, what));
+                }
+            }
+        }
+        return List.copyOf(late.values());
+    }
+
+    private static boolean lacksTheLastLine(Call read, Call write) {
+        String last = Request.Tally.label(Long.toString(((Reply.Saved) write.reply()).version()), 1);
+        return linesOf(read).filter(lines -> !lines.contains(last)).isPresent();
+    }
+
     private static Optional<List<String>> linesOf(Call read) {
         return switch (read.reply()) {
             case Reply.Found found -> Optional.ofNullable(found.lines());
@@ -124,6 +159,12 @@ final class TriggerCheck {
             }
             if (!versions.mayInclude(acted.getKey())) {
                 return Optional.of("acted on version " + version + ", which no write made");
+            }
+        }
+        List<String> lines = tally.get();
+        for (int first = 0; first < lines.size(); first += 2) {
+            if (Request.Tally.versionOf(lines.get(first)) != Request.Tally.versionOf(lines.get(first + 1))) {
+                return Optional.of("ran for two versions at once: " + lines.subList(first, first + 2));
             }
         }
         return versions.certain().stream()

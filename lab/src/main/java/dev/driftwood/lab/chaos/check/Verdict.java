@@ -21,7 +21,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** What the checks make of a history. The violations are in order of gravity, then of time. */
-public record Verdict(List<Violation> violations, Figures figures, List<Bystanders> bystanders) {
+public record Verdict(
+        List<Violation> violations, Figures figures, List<Bystanders> bystanders, List<WitnessWait> excuses) {
     /** Of valid accepted invocations, while a majority is reachable. Failing everything is no way to pass. */
     private static final double LEAST_SUCCESS_WITH_MAJORITY = 0.999;
 
@@ -56,6 +57,9 @@ public record Verdict(List<Violation> violations, Figures figures, List<Bystande
                 accesses.addAll(replay.accesses);
             });
         }
+        var multipart = new MultipartCheck(calls);
+        violations.addAll(multipart.violations);
+        accesses.addAll(multipart.accesses);
         NavigableSet<String> keys = writtenKeys(calls, accesses);
         for (Call call : calls) {
             ReplyCheck.of(call, conditions).ifPresent(violations::add);
@@ -70,6 +74,10 @@ public record Verdict(List<Violation> violations, Figures figures, List<Bystande
                 });
         violations.addAll(deployments.conflictsWithoutARival());
         violations.addAll(TriggerCheck.of(calls, accesses));
+        violations.addAll(TriggerCheck.lateAmong(calls, conditions));
+        violations.addAll(BucketCheck.of(calls, accesses));
+        violations.addAll(LockCheck.of(invocations));
+        violations.addAll(ReplicaCheck.of(history.all(Event.Replica.class), audited));
         for (Event.Incident incident : history.all(Event.Incident.class)) {
             var moment = new Span(incident.time(), incident.time());
             violations.add(new Violation(Promise.BOUNDED, incident.node(), moment, incident.what()));
@@ -78,12 +86,12 @@ public record Verdict(List<Violation> violations, Figures figures, List<Bystande
         List<Call> load = calls.stream().filter(call -> !audit.covers(call)).toList();
         Figures figures = Figures.of(load, history.faults().size(), invocations, conditions);
         violations.addAll(checkProgress(figures, audited));
-        var isolation = new IsolationCheck(load, invocations, conditions, history.all(Event.Saturation.class), onTime);
+        var isolation = new IsolationCheck(history, load, invocations, conditions, onTime);
         violations.addAll(isolation.violations());
         MemoryCheck.among(history).forEach(check -> check.violation().ifPresent(violations::add));
         violations.sort(Comparator.comparing(Violation::promise)
                 .thenComparingLong(violation -> violation.span().end()));
-        return new Verdict(List.copyOf(violations), figures, isolation.figures());
+        return new Verdict(List.copyOf(violations), figures, isolation.figures(), conditions.waits());
     }
 
     public boolean passed() {

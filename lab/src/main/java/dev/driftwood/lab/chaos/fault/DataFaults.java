@@ -16,12 +16,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Disks that lose or change what was synced. Each fault lasts until the cluster is whole again. */
+/** Disks that lose or change what was synced. */
 final class DataFaults {
     private static final int OBJECTS_FLIPPED = 30;
     private static final int LOGS_FLIPPED = 3;
@@ -32,10 +34,10 @@ final class DataFaults {
     private DataFaults() {}
 
     static void emptyDisk(Scene scene) {
-        scene.strike(scene.holdersOfAWrite().stream(), node -> {
+        scene.destroy(scene.holdersOfAWrite().stream(), node -> {
             scene.stage().kill(node);
             erase(node);
-            returnAndSettle(scene, node);
+            scene.stage().start(node);
         });
     }
 
@@ -44,11 +46,21 @@ final class DataFaults {
         scene.take(scene.storage()).ifPresent(node -> {
             Path copy = node.copyData();
             letTheCopyAge(scene);
-            scene.impair(List.of(node), () -> {
+            scene.destroy(node, () -> {
                 stopWithOrWithoutAReboot(scene, node);
                 restore(node, copy);
-                returnAndSettle(scene, node);
+                scene.stage().start(node);
             });
+        });
+    }
+
+    /** The copy is from before the first fault, and so may be of a member that has been replaced since. */
+    static void oldestDisk(Scene scene) {
+        Map<LabNode, Path> copies = scene.stage().firstCopies();
+        scene.destroy(scene.storage().filter(copies::containsKey), node -> {
+            stopWithOrWithoutAReboot(scene, node);
+            restore(node, Objects.requireNonNull(copies.remove(node)));
+            scene.stage().start(node);
         });
     }
 
@@ -56,17 +68,17 @@ final class DataFaults {
      * A and B save writes while C is away. B forgets them, and A falls asleep as C returns. B and C look like a
      * majority, and must not act as one.
      */
-    static void forgetfulMajority(Scene scene) {
+    static void forgetfulMajority(Scene scene, double leastSeconds, double mostSeconds) {
         var holders = new ArrayList<>(scene.holdersOfAWrite());
         Collections.shuffle(holders, scene.random());
         LabNode a = holders.get(0);
         LabNode b = holders.get(1);
         LabNode c = holders.get(2);
         Stage stage = scene.stage();
-        scene.impair(holders, () -> {
+        Runnable story = () -> {
             stage.kill(c);
             Path copy = b.copyData();
-            scene.hold(6, 8);
+            scene.hold(leastSeconds, mostSeconds);
             stopWithOrWithoutAReboot(scene, b);
             a.pause();
             restore(b, copy);
@@ -77,9 +89,8 @@ final class DataFaults {
             stage.start(c);
             scene.hold(12, 16);
             a.resume();
-            holders.forEach(stage::awaitReady);
-            stage.awaitSettled();
-        });
+        };
+        scene.destroy(b, () -> scene.impair(List.of(a, c), story));
     }
 
     static void flipBitsInObjects(Scene scene) {
@@ -90,13 +101,13 @@ final class DataFaults {
     }
 
     static void flipBitsInLogs(Scene scene) {
-        scene.strike(rotting(scene), node -> {
+        scene.destroy(rotting(scene), node -> {
             scene.stage().kill(node);
             Stream<Path> logs = files(node.dataDir().resolve("members"), scene)
                     .filter(file ->
                             LOG_OR_TABLE.matcher(file.getFileName().toString()).matches());
             flip(logs.limit(LOGS_FLIPPED), scene.random());
-            returnAndSettle(scene, node);
+            scene.stage().start(node);
         });
     }
 
@@ -120,12 +131,6 @@ final class DataFaults {
         if (scene.random().nextBoolean()) {
             node.powerOff();
         }
-    }
-
-    static void returnAndSettle(Scene scene, LabNode node) {
-        scene.stage().start(node);
-        scene.stage().awaitReady(node);
-        scene.stage().awaitSettled();
     }
 
     /** The folder itself stays, since a disk may be mounted there. */

@@ -28,14 +28,35 @@ final class DiskFaults {
         scene.strike(scene.storage(), node -> fill(scene, node, NEARLY_FULL));
     }
 
-    /** A sync may fail, and then the node is right to stop. */
     static void fill(Scene scene) {
-        scene.strike(scene.storage(), node -> {
-            scene.stage().excuse(node);
-            fill(scene, node, new ByteSize(0));
-            // A node that is stopping must have stopped before it can be started.
-            scene.hold(2, 3);
-            scene.stage().start(node);
+        scene.strike(scene.storage(), node -> fill(scene, node, new ByteSize(0)));
+        scene.hold(2, 3);
+    }
+
+    /** A shard loses its leader while one or both of its other disks are full. */
+    static void electOnAFullDisk(Scene scene) {
+        Stage stage = scene.stage();
+        List<LabNode> holders = scene.holdersOfAWrite();
+        List<LabNode> full = holders.subList(1, scene.random().nextInt(2, 4));
+        stage.impair(FaultKind.FULL_DISK.label(), full, () -> {
+            full.forEach(node -> stage.diskOf(node).fillUpTo(new ByteSize(0)));
+            scene.hold(0, 3);
+            scene.impair(List.of(holders.getFirst()), () -> {
+                stage.kill(holders.getFirst());
+                scene.hold(14, 20);
+                full.forEach(node -> stage.diskOf(node).makeRoom());
+                stage.start(holders.getFirst());
+            });
+        });
+    }
+
+    /** For longer than an invocation may take. They stay reachable, so nothing excuses a late outcome. */
+    static void slowTwo(Scene scene) {
+        List<LabNode> victims = scene.holdersOfAWrite().subList(0, 2);
+        scene.stage().impair(FaultKind.SLOW_DISK.label(), victims, () -> {
+            victims.forEach(node -> node.slowDisk(SLOW));
+            scene.hold(35, 45);
+            victims.forEach(LabNode::restoreDiskSpeed);
         });
     }
 

@@ -1,5 +1,6 @@
 package dev.driftwood.lab.chaos.fault;
 
+import dev.driftwood.lab.chaos.Recording;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
@@ -35,6 +36,15 @@ public enum FaultKind {
     FORGETFUL_MAJORITY(Family.WHOLE),
     /** Faults that are aimed at splits. With it, a shard also splits in the midst of every other round. */
     SPLIT(Family.WHOLE),
+    CUT_LEADER_DURING_MOVE(Family.WHOLE),
+    ELECTION_ON_FULL_DISK(Family.WHOLE),
+    TWO_SLOW_DISKS(Family.WHOLE),
+    OLDEST_DISK(Family.DATA),
+    /** A forgetful majority that has forgotten only the last moment. */
+    FORGOTTEN_MOMENT(Family.WHOLE),
+    RESTART_WITHOUT_SOME(Family.WHOLE),
+    POWER_LOSS_WITHOUT_SOME(Family.WHOLE),
+    MEMORY_PRESSURE(Family.WHOLE),
     /** Meant for a large cluster, in which a few slow nodes can hide among the rest. They can barely idle. */
     STARVE(Family.WHOLE),
     /** They can do some of their work. */
@@ -56,9 +66,9 @@ public enum FaultKind {
         this.family = family;
     }
 
-    /** What a campaign makes unless it is told otherwise. Adding to these would change what every seed means. */
-    public static Set<FaultKind> usual() {
-        return EnumSet.range(KILL, SPLIT);
+    /** What a campaign makes unless it is told otherwise. Adding to these would change what their seeds mean. */
+    public static Set<FaultKind> usual(long seed) {
+        return EnumSet.range(KILL, Recording.isShort(seed) ? SPLIT : MEMORY_PRESSURE);
     }
 
     public String label() {
@@ -72,15 +82,17 @@ public enum FaultKind {
     }
 
     boolean destroysACopy() {
-        return family == Family.DATA || this == FORGETFUL_MAJORITY || this == SPLIT;
+        return family == Family.DATA || this == FORGETFUL_MAJORITY || this == FORGOTTEN_MOMENT || this == SPLIT;
     }
 
     boolean needsRoot() {
-        return family == Family.NETWORK || this == STARVE || this == STARVE_MILDLY;
+        return family == Family.NETWORK || this == CUT_LEADER_DURING_MOVE || this == STARVE || this == STARVE_MILDLY;
     }
 
     boolean needsOwnDisks() {
-        return family == Family.DISK || this == POWER_LOSS_EVERYWHERE;
+        return family == Family.DISK
+                || EnumSet.of(POWER_LOSS_EVERYWHERE, POWER_LOSS_WITHOUT_SOME, ELECTION_ON_FULL_DISK, TWO_SLOW_DISKS)
+                        .contains(this);
     }
 
     void make(Scene scene) {
@@ -111,8 +123,17 @@ public enum FaultKind {
             case OLD_DISK -> DataFaults.oldDisk(scene);
             case FLIPPED_OBJECTS -> DataFaults.flipBitsInObjects(scene);
             case FLIPPED_LOGS -> DataFaults.flipBitsInLogs(scene);
-            case FORGETFUL_MAJORITY -> DataFaults.forgetfulMajority(scene);
+            case FORGETFUL_MAJORITY -> DataFaults.forgetfulMajority(scene, 6, 8);
             case SPLIT -> SplitFaults.strikeSplits(scene);
+            case CUT_LEADER_DURING_MOVE -> NetworkFaults.cutLeadersDuringMoves(scene);
+            case ELECTION_ON_FULL_DISK -> DiskFaults.electOnAFullDisk(scene);
+            case TWO_SLOW_DISKS -> DiskFaults.slowTwo(scene);
+            case OLDEST_DISK -> DataFaults.oldestDisk(scene);
+            case FORGOTTEN_MOMENT -> DataFaults.forgetfulMajority(scene, 0, 2);
+            case RESTART_WITHOUT_SOME -> ProcessFaults.restartWithoutSome(scene, scene.stage()::kill);
+            case POWER_LOSS_WITHOUT_SOME ->
+                ProcessFaults.restartWithoutSome(scene, node -> DiskFaults.cutPower(scene.stage(), node));
+            case MEMORY_PRESSURE -> ProcessFaults.pressMemory(scene);
             case STARVE -> ProcessFaults.starve(scene, 0.04, 0.15);
             case STARVE_MILDLY -> ProcessFaults.starve(scene, 0.2, 0.35);
         }

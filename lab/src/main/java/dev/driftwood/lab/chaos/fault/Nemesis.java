@@ -3,6 +3,7 @@ package dev.driftwood.lab.chaos.fault;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.chaos.fault.Schedule.Card;
+import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.host.Rights;
 import java.time.Duration;
@@ -13,20 +14,18 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/**
- * Plays a schedule on a stage.
- *
- * @param aim waits until a running function has just written, and gives that key
- */
-public record Nemesis(Stage stage, Supplier<String> aim, Consumer<String> progress) {
+/** Plays a schedule on a stage. */
+public record Nemesis(Stage stage, Workload workload, Consumer<String> progress) {
     private static final double LONGEST_LEAD_IN_SECONDS = 3;
 
     /** Begins rounds for so long, and returns when the last is over or the cluster is stuck. */
     public void run(Set<FaultKind> wanted, long seed, Duration length) {
         Set<FaultKind> kinds = possible(wanted);
         var schedule = new Schedule(kinds, seed);
+        if (kinds.contains(FaultKind.OLDEST_DISK)) {
+            stage.keepCopies();
+        }
         Deadline end = Deadline.after(length);
         var stuck = new AtomicBoolean();
         var splits = new SplittableRandom(~seed);
@@ -37,11 +36,11 @@ public record Nemesis(Stage stage, Supplier<String> aim, Consumer<String> progre
             }
             Set<LabNode> taken = ConcurrentHashMap.newKeySet();
             if (kinds.contains(FaultKind.SPLIT) && round.getFirst().kind() != FaultKind.SPLIT) {
-                var scene = new Scene(FaultKind.SPLIT, stage, splits.split(), taken, aim);
+                var scene = new Scene(FaultKind.SPLIT, stage, splits.split(), taken, workload);
                 Thread.startVirtualThread(() -> SplitFaults.splitMeanwhile(scene));
             }
             Parallel.forEach(round, card -> {
-                var scene = new Scene(card.kind(), stage, new SplittableRandom(card.seed()), taken, aim);
+                var scene = new Scene(card.kind(), stage, new SplittableRandom(card.seed()), taken, workload);
                 scene.hold(0, LONGEST_LEAD_IN_SECONDS);
                 unless(stuck, () -> card.kind().make(scene));
             });

@@ -4,16 +4,34 @@ import dev.driftwood.lab.cluster.Cut;
 import dev.driftwood.lab.cluster.Cut.Direction;
 import dev.driftwood.lab.cluster.LabNode;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cuts between nodes. Clients still reach both sides, so a node that answers from the wrong side is caught. */
 final class NetworkFaults {
     private static final int FLAPS = 6;
+    private static final int LEADERS_CUT_OFF = 3;
+    private static final int KEYS_SAMPLED = 50;
 
     private NetworkFaults() {}
 
     static void cutLeader(Scene scene) {
         LabNode node = scene.holdersOfAWrite().getFirst();
         cut(scene, List.of(node), List.of(Cut.isolate(node.name())));
+    }
+
+    /** A node is replaced, and leaders of its shards are cut off in the midst of their changes of members. */
+    static void cutLeadersDuringMoves(Scene scene) {
+        ProcessFaults.replace(scene, leaving -> {
+            for (int i = 0; i < LEADERS_CUT_OFF; i++) {
+                scene.hold(0, 1);
+                IntStream.range(0, KEYS_SAMPLED)
+                        .mapToObj(key -> scene.holdersOf("any/" + key))
+                        .filter(holders -> holders.contains(leaving))
+                        .map(List::getFirst)
+                        .findFirst()
+                        .ifPresent(leader -> cut(scene, List.of(leader), List.of(Cut.isolate(leader.name()))));
+            }
+        });
     }
 
     static void cutRack(Scene scene) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 
 /**
@@ -97,8 +98,8 @@ public final class Outages {
         this.plan = plan;
         this.stage = stage;
         this.workload = workload;
-        this.scene = new Scene(
-                FaultKind.EMPTY_DISK, stage, new SplittableRandom(plan.seed()), new HashSet<>(), workload::awaitAWrite);
+        this.scene =
+                new Scene(FaultKind.EMPTY_DISK, stage, new SplittableRandom(plan.seed()), new HashSet<>(), workload);
     }
 
     /** Returns when the last outage is over, or the cluster is stuck. */
@@ -181,25 +182,22 @@ public final class Outages {
     /** The return is logged as a fault of its own, in which restarting nodes may take CPU from the others. */
     private void outage(String kind, List<LabNode> victims, Runnable begin, Runnable end) {
         pause(plan.calm());
-        boolean declaredLost = stage.sustaining(kind, victims, () -> {
+        var declaredLost = new AtomicBoolean();
+        stage.sustaining(kind, victims, () -> {
             try {
                 begin.run();
                 hold();
                 workload.lookUpUnfinished();
-                return !stage.hasAsMembers(victims);
+                declaredLost.set(!stage.hasAsMembers(victims));
             } catch (Stage.Stuck e) {
                 end.run();
                 throw e;
             }
         });
-        stage.during(kind + "_ending", victims, () -> {
-            end.run();
-            victims.forEach(stage::awaitReady);
-            if (declaredLost) {
-                stage.awaitSettled();
-            }
-            return true;
-        });
+        stage.impair(kind + "_ending", victims, end);
+        if (declaredLost.get()) {
+            stage.awaitSettled();
+        }
         victims.forEach(stage::showToClients);
         Deadline due = Deadline.after(AFTERMATH);
         while (workload.lookUpUnfinished() > 0 && !due.hasPassed()) {

@@ -4,10 +4,12 @@ import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Nodes that die, sleep, crawl, come and go. */
 final class ProcessFaults {
     private static final int KILLS_IN_A_ROW = 6;
+    private static final int WAVES_OF_LARGE_HEAPS = 4;
 
     private ProcessFaults() {}
 
@@ -22,6 +24,38 @@ final class ProcessFaults {
     static void killAll(Scene scene) {
         List<LabNode> all = scene.shuffled();
         scene.impair(all, () -> killFor(scene, all, 0, 3));
+    }
+
+    /** Every node goes down, and one or two stay so for longer than an invocation may take. */
+    static void restartWithoutSome(Scene scene, Consumer<LabNode> stop) {
+        Stage stage = scene.stage();
+        List<LabNode> away = scene.storage().limit(scene.random().nextInt(1, 3)).toList();
+        List<LabNode> rest =
+                stage.nodes().stream().filter(node -> !away.contains(node)).toList();
+        // The rest may not be ready until those return, so neither fault can wait for the other to be over.
+        Runnable restart = () -> scene.impair(rest, () -> {
+            Parallel.forEach(rest, stop);
+            rest.forEach(stage::start);
+        });
+        Runnable absence = () -> scene.impair(away, () -> {
+            Parallel.forEach(away, stop);
+            scene.hold(45, 50);
+            away.forEach(stage::start);
+        });
+        Parallel.forEach(List.of(restart, absence), Runnable::run);
+    }
+
+    /** Functions want several times the memory that the nodes have. Any node may run one, so all may refuse work. */
+    static void pressMemory(Scene scene) {
+        scene.impair(scene.stage().nodes(), () -> {
+            for (int wave = 0; wave < WAVES_OF_LARGE_HEAPS; wave++) {
+                scene.workload()
+                        .sendLargeHeaps(scene.random().nextInt(1, 4)
+                                * scene.stage().nodes().size());
+                scene.hold(2, 5);
+            }
+            scene.workload().awaitLargeHeaps();
+        });
     }
 
     /** Its replicas are made again elsewhere, and then it returns with the old ones. */
@@ -74,15 +108,24 @@ final class ProcessFaults {
         scene.hold(5, 10);
     }
 
-    /** A new node joins the old one's rack, so that the cluster keeps its shape. */
     static void joinAndDrain(Scene scene) {
+        replace(scene, _ -> {});
+    }
+
+    /**
+     * A new node joins the old one's rack, so that the cluster keeps its shape.
+     *
+     * @param meanwhile is given the old node as it begins to drain
+     */
+    static void replace(Scene scene, Consumer<LabNode> meanwhile) {
         Stage stage = scene.stage();
         scene.take(scene.storage()).ifPresent(old -> {
             LabNode newcomer = stage.cluster.addNode(Role.STORAGE, old.rack());
             scene.taken().add(newcomer);
             stage.enlist(newcomer);
             stage.impair("join", List.of(newcomer), () -> stage.start(newcomer));
-            stage.impair("drain", List.of(), () -> drain(stage, old));
+            Runnable draining = () -> stage.impair("drain", List.of(), () -> drain(stage, old));
+            Parallel.forEach(List.<Runnable>of(draining, () -> meanwhile.accept(old)), Runnable::run);
             stage.retire(old);
         });
     }

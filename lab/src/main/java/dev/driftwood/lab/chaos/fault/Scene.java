@@ -2,6 +2,7 @@ package dev.driftwood.lab.chaos.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -19,9 +19,8 @@ import java.util.stream.Stream;
  * What one fault has to work with.
  *
  * @param taken the nodes whose process or disk some fault of this round is using
- * @param aim waits until a running function has just written, and gives that key
  */
-record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> taken, Supplier<String> aim) {
+record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> taken, Workload workload) {
     /** In an order that the seed decides. */
     List<LabNode> shuffled() {
         var nodes = new ArrayList<>(stage.nodes());
@@ -35,7 +34,7 @@ record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> t
 
     /** The holders of a key that a running function has just written, their leader first. */
     List<LabNode> holdersOfAWrite() {
-        return holdersOf(aim.get());
+        return holdersOf(workload.awaitAWrite());
     }
 
     List<LabNode> holdersOf(String key) {
@@ -70,6 +69,14 @@ record Scene(FaultKind kind, Stage stage, RandomGenerator random, Set<LabNode> t
 
     void strike(Stream<LabNode> candidates, Consumer<LabNode> fault) {
         take(candidates).ifPresent(node -> impair(List.of(node), () -> fault.accept(node)));
+    }
+
+    void destroy(Stream<LabNode> candidates, Consumer<LabNode> fault) {
+        take(candidates).ifPresent(node -> destroy(node, () -> fault.accept(node)));
+    }
+
+    void destroy(LabNode victim, Runnable fault) {
+        stage.destroy(kind.label(), victim, fault);
     }
 
     void impair(List<LabNode> victims, Runnable fault) {

@@ -97,17 +97,17 @@ final class SplitFaults {
         Path copy = node.copyData();
         split(scene, key);
         DataFaults.letTheCopyAge(scene);
-        scene.impair(List.of(node), () -> {
+        scene.destroy(node, () -> {
             DataFaults.stopWithOrWithoutAReboot(scene, node);
             DataFaults.restore(node, copy);
-            DataFaults.returnAndSettle(scene, node);
+            scene.stage().start(node);
         });
     }
 
     /** A key that is being written, or one anywhere, since every shard is home to some invocations. */
     private static String target(Scene scene) {
         return scene.random().nextBoolean()
-                ? scene.aim().get()
+                ? scene.workload().awaitAWrite()
                 : "any/" + scene.random().nextLong();
     }
 

@@ -1,5 +1,7 @@
 package dev.driftwood.lab.chaos.fault;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.lab.LabException;
@@ -12,7 +14,12 @@ import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.LocalCluster;
 import dev.driftwood.lab.cluster.Role;
+import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.host.LoopDisk;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,6 +56,9 @@ public final class Stage implements AutoCloseable {
 
     private static final Pattern NO_WANTED_FILES = Pattern.compile("(?m)^driftwood_store_wanted_files\\S* 0(\\.0)?$");
 
+    /** A node logs an error only for a bug of its own, or for data that it has lost. */
+    private static final Pattern BUG = Pattern.compile("OutOfMemoryError|^\\S+ ERROR ");
+
     final LocalCluster cluster;
     private final Clients clients;
     private final LineFile<Event> history;
@@ -57,6 +68,8 @@ public final class Stage implements AutoCloseable {
     private final Map<LabNode, LoopDisk> disks = new ConcurrentHashMap<>();
     private final List<LabNode> inService = new CopyOnWriteArrayList<>();
     private final List<LabNode> impaired = new CopyOnWriteArrayList<>();
+    private final Map<LabNode, Long> startTimes = new ConcurrentHashMap<>();
+    private final Map<LabNode, Path> firstCopies = new ConcurrentHashMap<>();
     private final Set<LabNode> mustRun = ConcurrentHashMap.newKeySet();
 
     /** The cluster did not recover, so further faults would destroy more than the promises allow. */
@@ -107,11 +120,20 @@ public final class Stage implements AutoCloseable {
         } catch (Stuck e) {
             progress.accept(String.valueOf(e.getMessage()));
         }
-        for (LabNode node : cluster.nodes()) {
-            if (node.log().contains("OutOfMemoryError")) {
-                history.add(new Event.Incident(Span.now(), node.name(), "logged an OutOfMemoryError"));
-            }
-        }
+    }
+
+    /** Ends every node, and puts on record what their logs and their replicas show. */
+    public void inspect() {
+        supervise();
+        List<LabNode> survivors = nodes();
+        Map<LabNode, String> logs = cluster.nodes().stream().collect(toMap(node -> node, LabNode::log));
+        mustRun.clear();
+        cluster.killAll();
+        logs.forEach((node, log) -> log.lines()
+                .filter(BUG.asPredicate())
+                .findFirst()
+                .ifPresent(line -> history.add(new Event.Incident(Span.now(), node.name(), "logged: " + line))));
+        ReplicaFiles.of(survivors).forEach(history::add);
     }
 
     /** Puts each node that died by itself on record, and starts it again as a supervisor would. */
@@ -129,6 +151,7 @@ public final class Stage implements AutoCloseable {
     public void close() {
         mustRun.clear();
         cluster.killAll();
+        firstCopies.values().forEach(Folders::delete);
         disks.values().forEach(LoopDisk::close);
     }
 
@@ -144,6 +167,15 @@ public final class Stage implements AutoCloseable {
         return List.copyOf(inService);
     }
 
+    /** Copies each storage node's disk as it is now. */
+    void keepCopies() {
+        cluster.nodes(Role.STORAGE).forEach(node -> firstCopies.put(node, node.copyData()));
+    }
+
+    Map<LabNode, Path> firstCopies() {
+        return firstCopies;
+    }
+
     void enlist(LabNode node) {
         if (hasDisks) {
             disks.put(node, new LoopDisk(node.dataDir()));
@@ -156,7 +188,7 @@ public final class Stage implements AutoCloseable {
         hideFromClients(node);
         inService.remove(node);
         excuse(node);
-        node.stop();
+        during("leave", List.of(node), node::stop);
     }
 
     /** Until its next {@link #start}, the node may be down. */
@@ -170,44 +202,79 @@ public final class Stage implements AutoCloseable {
     }
 
     synchronized void start(LabNode node) {
+        if (!node.isRunning()) {
+            startTimes.put(node, Span.now());
+        }
         node.start();
         mustRun.add(node);
     }
 
-    /** Makes a fault and undoes it, and logs it as lasting until its victims are ready again. */
+    /** Makes a fault and undoes it, and returns once its victims are ready again. */
     void impair(String kind, List<LabNode> victims, Runnable fault) {
-        during(kind, victims, () -> {
-            Deadline mayBeLost = Deadline.after(LOST_AFTER);
+        Deadline mayBeLost = Deadline.after(LOST_AFTER);
+        var mustSettle = new AtomicBoolean();
+        Runnable timed = () -> {
             fault.run();
-            boolean mustSettle = mayBeLost.hasPassed();
-            victims.forEach(this::awaitReady);
-            if (mustSettle) {
-                awaitSettled();
-            }
-            return true;
+            mustSettle.set(mayBeLost.hasPassed());
+        };
+        logging(kind, victims, timed, undone -> awaitReturn(victims, undone));
+        if (mustSettle.get()) {
+            awaitSettled();
+        }
+    }
+
+    /** The same, for a fault that destroys replicas. It returns once they have been made again. */
+    void destroy(String kind, LabNode victim, Runnable fault) {
+        logging(kind, List.of(victim), fault, undone -> {
+            Fault returned = awaitReturn(List.of(victim), undone);
+            awaitSettled();
+            return returned.withRepair(Span.now());
         });
     }
 
     /** Logs a fault as lasting for just as long as this action. */
-    <T> T during(String kind, List<LabNode> victims, Supplier<T> action) {
-        return logging(kind, victims, UnaryOperator.identity(), action);
+    void during(String kind, List<LabNode> victims, Runnable action) {
+        logging(kind, victims, action, UnaryOperator.identity());
     }
 
     /** The same, for a fault under a load that the surviving nodes have the CPU for. */
-    <T> T sustaining(String kind, List<LabNode> victims, Supplier<T> action) {
-        return logging(kind, victims, Fault::asSustained, action);
+    void sustaining(String kind, List<LabNode> victims, Runnable action) {
+        logging(kind, victims, action, Fault::asSustained);
     }
 
-    private <T> T logging(String kind, List<LabNode> victims, UnaryOperator<Fault> marking, Supplier<T> action) {
+    private void logging(String kind, List<LabNode> victims, Runnable action, UnaryOperator<Fault> aftermath) {
         progress.accept(kind + " " + victims);
+        List<String> names = victims.stream().map(LabNode::name).toList();
         long start = Span.now();
         impaired.addAll(victims);
+        Fault fault = null;
         try {
-            return action.get();
+            action.run();
+            fault = Fault.during(new Span(start, Span.now()), kind, names);
+            fault = aftermath.apply(fault);
         } finally {
             victims.forEach(impaired::remove);
-            List<String> names = victims.stream().map(LabNode::name).toList();
-            faults.add(marking.apply(Fault.during(new Span(start, Span.now()), kind, names)));
+            faults.add(fault != null ? fault : Fault.during(new Span(start, Span.now()), kind, names));
+        }
+    }
+
+    private Fault awaitReturn(List<LabNode> victims, Fault undone) {
+        boolean restarted = victims.stream()
+                .anyMatch(node ->
+                        startTimes.getOrDefault(node, 0L) >= undone.span().start());
+        victims.forEach(node -> await(node.name(), "open its port", () -> takesConnections(node)));
+        long listening = Span.now();
+        victims.forEach(this::awaitReady);
+        return restarted ? undone.withRestart(listening, Span.now()) : undone;
+    }
+
+    private static boolean takesConnections(LabNode node) {
+        try (var socket = new Socket()) {
+            socket.connect(
+                    new InetSocketAddress(node.url().getHost(), node.url().getPort()), (int) QUESTION_WAIT.toMillis());
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.driftwood.lab.chaos.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 
 /** One line of {@code history.jsonl}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -13,6 +14,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Placement.class),
     @JsonSubTypes.Type(Event.Saturation.class),
     @JsonSubTypes.Type(Event.Memory.class),
+    @JsonSubTypes.Type(Event.Replica.class),
     @JsonSubTypes.Type(Event.Audited.class)
 })
 public sealed interface Event {
@@ -48,6 +50,25 @@ public sealed interface Event {
 
     /** What a node held: on its heap after a full collection, and in all just before it. */
     record Memory(long time, String node, long liveHeapBytes, long residentBytes) implements Event {}
+
+    /**
+     * What a member's disk had of a group after the audit, once its log had been applied up to {@code index}. That is
+     * the same entry for all the group's replicas, unless this one's log does not reach it.
+     *
+     * @param entries a digest of all the entries up to there
+     * @param rows a digest of each machine's table, by the machine's number
+     * @param votersInLog those of the last configuration in its log
+     * @param votersInMap those of the newest map, or none if the group was moving
+     */
+    record Replica(
+            String group,
+            String member,
+            long index,
+            long entries,
+            Map<Integer, Digest> rows,
+            List<String> votersInLog,
+            List<String> votersInMap)
+            implements Event {}
 
     /** The faults were over, and in this span every invocation and object was asked for. */
     record Audited(Span span) implements Event {}

@@ -1,5 +1,6 @@
 package dev.driftwood.lab.chaos.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.driftwood.lab.client.InvocationReply.Write;
@@ -24,7 +25,13 @@ public sealed interface Reply {
     record NeverSent() implements Reply {}
 
     /** No whole reply came. */
-    record Silence(String why) implements Reply {}
+    record Silence(String why) implements Reply {
+        /** The client stopped waiting, and the node had not closed the connection. */
+        @JsonIgnore
+        public boolean isTheClientsChoice() {
+            return why.contains("HttpTimeoutException");
+        }
+    }
 
     /** Any status but a success, for a request that is not about an invocation. */
     record Problem(int status, String text) implements Reply {}

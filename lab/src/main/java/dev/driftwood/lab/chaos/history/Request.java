@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Request.Download.class),
     @JsonSubTypes.Type(Request.Trespass.class),
     @JsonSubTypes.Type(Request.Delete.class),
+    @JsonSubTypes.Type(Request.Complete.class),
+    @JsonSubTypes.Type(Request.Abort.class),
+    @JsonSubTypes.Type(Request.CreateBucket.class),
+    @JsonSubTypes.Type(Request.DeleteBucket.class),
     @JsonSubTypes.Type(Request.Listing.class),
     @JsonSubTypes.Type(Request.Replicas.class),
     @JsonSubTypes.Type(Request.Deploy.class),
@@ -41,6 +45,15 @@ public sealed interface Request {
 
     record Delete(String subject) implements Request {}
 
+    /** Completes the one multipart upload of its key, which others may be completing or aborting too. */
+    record Complete(String subject, Digest content) implements Request {}
+
+    record Abort(String subject) implements Request {}
+
+    record CreateBucket(String subject) implements Request {}
+
+    record DeleteBucket(String subject) implements Request {}
+
     record Listing(String subject) implements Request {}
 
     record Replicas(String subject) implements Request {}
@@ -52,6 +65,16 @@ public sealed interface Request {
 
     /** Reads the lines that a trigger has appended for the versions of one object. */
     record Tally(String subject, String trigger) implements Request {
+        public static String bucketBeside(String watchedBucket) {
+            return watchedBucket + "-tallies";
+        }
+
+        /** The object that has the lines. */
+        public String key() {
+            int slash = subject.indexOf('/');
+            return bucketBeside(subject.substring(0, slash)) + "/" + trigger + subject.substring(slash);
+        }
+
         /** Of the {@link Value} that is the version's first or second line. */
         public static String label(String version, int line) {
             return Value.of(version, line, Value.LEAST_BYTES).label();
@@ -71,6 +94,9 @@ public sealed interface Request {
             boolean async,
             @Nullable String result) implements Request {
         public static final String PROBE = "chaos_probe";
+
+        /** Adds one to a counter under a lock, and prints what it was before. */
+        public static final String COUNTER = "chaos_counter";
     }
 
     record Find(String subject) implements Request {}

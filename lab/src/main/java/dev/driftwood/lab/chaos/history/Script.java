@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param author tells apart two requests that share an idempotency key
  */
 public record Script(String author, List<Step> steps, int liveStateKib) {
+    /** Stands among a step's keys if it lists, and so needs every shard. */
+    public static final String EVERY_KEY = "*";
+
     public enum Action {
         /** Opens the object, reads all of it, and keeps it open. */
         READ,

@@ -20,6 +20,11 @@ public record Span(long start, long end) {
         return end < other.start;
     }
 
+    /** Its start counts, and its end does not. */
+    public boolean includes(long time) {
+        return start <= time && time < end;
+    }
+
     public boolean overlaps(Span other) {
         return !precedes(other) && !other.precedes(this);
     }

@@ -30,8 +30,25 @@ record S3Calls(Clients clients) {
 
     record AccessKey(String id, String token) {}
 
+    /** A multipart upload that has all its parts. */
+    record Upload(String target, String parts) {
+        Response complete(Target node) {
+            var list = BodyPublishers.ofString("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>");
+            return node.http().send("POST", target, list);
+        }
+    }
+
     /** Each step goes through another node. An upload that meets an error before its completion is abandoned. */
     Reply putInParts(Supplier<Target> nodes, String key, byte[] content) {
+        return uploadParts(nodes, key, content)
+                .map(upload -> {
+                    Target node = nodes.get();
+                    return write(node, key, content, () -> upload.complete(node));
+                })
+                .orElseGet(Reply.NeverSent::new);
+    }
+
+    Optional<Upload> uploadParts(Supplier<Target> nodes, String key, byte[] content) {
         String path = DriftwoodClient.path(key);
         Optional<String> upload = ifOk(() -> nodes.get().http().send("POST", path + "?uploads"))
                 .map(begun -> begun.text().replaceFirst("(?s).*<UploadId>([^<]*)<.*", "$1"))
@@ -44,13 +61,34 @@ record S3Calls(Clients clients) {
                             ifOk(() -> nodes.get().http().send("PUT", target + "&partNumber=" + number, body)))
                     .flatMap(part -> part.header("ETag"));
             if (etag.isEmpty()) {
-                return new Reply.NeverSent();
+                return Optional.empty();
             }
             parts.append("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>".formatted(number, etag.get()));
         }
-        var list = BodyPublishers.ofString("<CompleteMultipartUpload>" + parts + "</CompleteMultipartUpload>");
-        Target node = nodes.get();
-        return write(node, key, content, () -> node.http().send("POST", upload.orElseThrow(), list));
+        return upload.map(target -> new Upload(target, parts.toString()));
+    }
+
+    void complete(Target node, String key, byte[] content, Upload upload) {
+        clients.call(node, new Request.Complete(key, Digest.of(content)), () -> written(upload.complete(node)));
+    }
+
+    void abort(Target node, String key, Upload upload) {
+        clients.call(
+                node, new Request.Abort(key), () -> Clients.saved(node.http().send("DELETE", upload.target())));
+    }
+
+    Reply createBucket(Target node, String bucket) {
+        return clients.call(
+                node,
+                new Request.CreateBucket(bucket),
+                () -> Clients.saved(node.http().createBucket(bucket)));
+    }
+
+    void deleteBucket(Target node, String bucket) {
+        clients.call(
+                node,
+                new Request.DeleteBucket(bucket),
+                () -> Clients.saved(node.http().delete(bucket)));
     }
 
     void copy(Target node, String source, String key, byte[] content) {
@@ -107,14 +145,24 @@ record S3Calls(Clients clients) {
                 () -> Clients.problem(holderOf(revoked, node).get(object)));
     }
 
-    /** As in S3, a long copy or completion may report its error under status 200. */
     private Reply write(Target node, String key, byte[] content, Supplier<Response> send) {
-        return clients.call(node, new Request.Put(key, Digest.of(content), Request.ALWAYS), () -> {
-            Response response = send.get();
-            return response.ok() && response.text().contains("<Error>")
-                    ? new Reply.Problem(500, response.text())
-                    : Clients.saved(response);
-        });
+        return clients.call(node, new Request.Put(key, Digest.of(content), Request.ALWAYS), () -> written(send.get()));
+    }
+
+    /** As in S3, a long copy or completion may report its error under status 200. */
+    private static Reply written(Response response) {
+        if (!response.ok() || !response.text().contains("<Error>")) {
+            return Clients.saved(response);
+        }
+        String code = response.text().replaceFirst("(?s).*<Code>([^<]*)<.*", "$1");
+        int status = switch (code) {
+            case "NoSuchKey", "NoSuchUpload" -> 404;
+            case "ServiceUnavailable", "SlowDown" -> 503;
+            case "OutcomeUnknown" -> 504;
+            case "InsufficientStorage" -> 507;
+            default -> 500;
+        };
+        return new Reply.Problem(status, response.text());
     }
 
     private static DriftwoodClient holderOf(AccessKey key, Target node) {

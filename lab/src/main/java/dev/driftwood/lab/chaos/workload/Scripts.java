@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 /** Draws one script for the probe. Each shape is aimed at one way of getting exactly-once wrong. */
 final class Scripts {
     private static final int MOST_LIVE_STATE_KIB = 256;
+    private static final int LARGE_HEAP_KIB = 400 << 10;
 
     private final String author;
     private final Keys keys;
@@ -83,6 +84,13 @@ final class Scripts {
         read(source);
         write(Action.WRITE, keys.own(author));
         return finish();
+    }
+
+    Script withALargeHeap() {
+        derivingFrom(keys.register(random));
+        steps.add(new Step(Action.COMPUTE, List.of(), null));
+        append(List.of(keys.log(random)));
+        return new Script(author, List.copyOf(steps), random.nextInt(LARGE_HEAP_KIB / 16, LARGE_HEAP_KIB));
     }
 
     /** Mostly the blind write comes last, so that it can share a log entry with the outcome. */

@@ -32,6 +32,7 @@ final class Tallies {
     private static final Duration SETTING_UP = Duration.ofMinutes(1);
     private static final Duration DRAINING = Duration.ofMinutes(3);
     private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration FOLLOWING_PAUSE = Duration.ofSeconds(1);
     private static final int MAX_LATE_TRIGGERS = 60;
     private static final int READS_AT_ONCE = 32;
 
@@ -43,7 +44,7 @@ final class Tallies {
     /** Makes a trigger for the whole of the watched bucket. Every node must be up. */
     Tallies(Clients clients, String watchedBucket) {
         this.clients = clients;
-        this.bucket = watchedBucket + "-tallies";
+        this.bucket = Request.Tally.bucketBeside(watchedBucket);
         Target node = clients.all().getFirst();
         Retrying.untilOk(SETTING_UP, () -> node.http().createBucket(bucket));
         if (!watch(node, watchedBucket, watchedBucket + "/")) {
@@ -59,6 +60,21 @@ final class Tallies {
             byte[] value = Value.of(name, 0, Value.LEAST_BYTES).bytes();
             Parallel.forEach(
                     clients.all(), node -> clients.put(node, keys.use(start + node.name()), value, Request.ALWAYS));
+        }
+    }
+
+    /** Writes a new object, and reads its tally until the trigger is done with it, so that the checks can time that. */
+    void writeAndFollow(String name, Keys keys, RandomGenerator random) {
+        String object = keys.own(name);
+        byte[] value = Value.of(name, 0, Value.LEAST_BYTES).bytes();
+        if (clients.put(clients.any(random), object, value, Request.ALWAYS) instanceof Reply.Saved) {
+            var tally = new Request.Tally(object, keys.bucket());
+            Deadline patience = Deadline.after(RetryPolicy.INSISTENT.patience());
+            for (boolean done = false; !done && patience.pause(FOLLOWING_PAUSE); ) {
+                done = read(tally) instanceof Reply.Found found
+                        && found.lines() != null
+                        && found.lines().size() > 1;
+            }
         }
     }
 
@@ -117,8 +133,7 @@ final class Tallies {
 
     private Reply read(Request.Tally tally) {
         Target node = anyNode();
-        String key = tally.subject().substring(tally.subject().indexOf('/') + 1);
-        return clients.call(node, tally, () -> Clients.lines(node.http().get(tallyOf(tally.trigger(), key))));
+        return clients.call(node, tally, () -> Clients.lines(node.http().get(tally.key())));
     }
 
     private String tallyOf(String trigger, String key) {

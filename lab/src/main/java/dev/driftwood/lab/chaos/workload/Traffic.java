@@ -17,5 +17,7 @@ public enum Traffic {
     /** Mixed and routed, by clients that back off. Some read with a tenant's key, and a few deploy or revoke. For long faults. */
     OUTAGE,
     /** Transfers and routed calls, all under a trigger. A few clients make another trigger, and write under it at once. */
-    TRIGGERS
+    TRIGGERS,
+    /** Most are mixed. The others race for a lock, to end one multipart upload, or to write to a bucket as it is deleted. */
+    RACES
 }

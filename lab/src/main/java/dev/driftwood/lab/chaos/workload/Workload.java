@@ -25,7 +25,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -66,6 +68,7 @@ public final class Workload {
     private final Set<String> ids = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
+    private final List<CompletableFuture<Void>> largeHeaps = new CopyOnWriteArrayList<>();
     private final AtomicInteger aims = new AtomicInteger();
 
     /** Keeps this recording apart from earlier ones against the same cluster. */
@@ -85,9 +88,12 @@ public final class Workload {
     }
 
     /** Deploys the functions and uploads the media. Every node must be up. */
-    public void prepare(Traffic traffic) {
+    public void prepare(Traffic traffic, Path scratch) {
         var modules = new TreeMap<String, Path>(Checkout.shippedFunctions());
         modules.put(Request.Invoke.PROBE, Scripts.probe());
+        if (traffic == Traffic.RACES) {
+            modules.put(Request.Invoke.COUNTER, Races.compileCounter(scratch));
+        }
         List<Target> nodes = clients.all();
         var turn = new AtomicInteger();
         Parallel.forEach(modules.entrySet(), (Map.Entry<String, Path> module) -> {
@@ -141,6 +147,7 @@ public final class Workload {
                         case ROUTED -> route(name, current, own);
                         case OUTAGE -> administer(name, current, own);
                         case TRIGGERS -> trigger(name, current, own);
+                        case RACES -> race(name, current, own);
                         case VIRAL -> new Craze(clients, this::newId, name, current, own).run();
                     }
                     room.release();
@@ -171,6 +178,30 @@ public final class Workload {
         }
         hotKey = log;
         return log;
+    }
+
+    /** Starts so many invocations, each of which carries tens or hundreds of MiB from a read to a write. */
+    public void sendLargeHeaps(int count) {
+        for (int i = 0; i < count; i++) {
+            int number = largeHeaps.size();
+            var random = new SplittableRandom(~seed - number);
+            String id = newId(tag + "-heap" + number);
+            Order order = Order.ofProbe(id, new Scripts(id, keys, random).withALargeHeap());
+            var done = new CompletableFuture<Void>();
+            largeHeaps.add(done);
+            begin(() -> {
+                try {
+                    new Invoker(clients, random, RetryPolicy.BACKING_OFF).await(clients.any(random), order);
+                } finally {
+                    done.complete(null);
+                }
+            });
+        }
+    }
+
+    /** Returns once the clients of {@link #sendLargeHeaps} have their outcomes, or have given up. */
+    public void awaitLargeHeaps() {
+        largeHeaps.forEach(CompletableFuture::join);
     }
 
     /** Asks once for each invocation that was last seen pending, and returns how many of those have still not ended. */
@@ -265,6 +296,23 @@ public final class Workload {
             new RoutedCall(clients, shipped, this::newId, retries, name, keys, random).run();
         } else {
             transfer(name, keys, random);
+        }
+        if (percentile >= 90) {
+            Objects.requireNonNull(tallies).writeAndFollow(name + "-timed", keys, random);
+        }
+    }
+
+    private void race(String name, Keys keys, SplittableRandom random) {
+        var races = new Races(clients, this::newId, name, keys, random);
+        int permille = random.nextInt(1000);
+        if (permille < 4) {
+            races.deleteABucketUnderWriters();
+        } else if (permille < 14) {
+            races.contendForALock();
+        } else if (permille < 44) {
+            races.endAnUploadSeveralTimes();
+        } else {
+            runErrand(name, keys, random);
         }
     }
 

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  */
 final class HandMade {
     static final Reply MISSING = new Reply.Problem(404, "");
-    static final Reply SILENCE = new Reply.Silence("");
+    static final Reply SILENCE = new Reply.Silence("java.net.http.HttpTimeoutException");
     static final Standing PENDING = standing(202, "pending");
     static final Standing REFUSED = standing(429, "refused");
     static final Standing NO_RECORD = standing(404, "");
@@ -123,6 +123,25 @@ final class HandMade {
 
     HandMade sustained() {
         faults.add(faults.removeLast().asSustained());
+        return this;
+    }
+
+    /** The last fault ended in a restart, after which its nodes took so long to listen, and to say that they were ready. */
+    HandMade restarting(int secondsToListen, int secondsToBeReady) {
+        Fault fault = faults.removeLast();
+        long end = fault.span().end();
+        faults.add(fault.withRestart(end + secondsToListen * SECOND, end + secondsToBeReady * SECOND));
+        return this;
+    }
+
+    HandMade repairedAfter(int seconds) {
+        Fault fault = faults.removeLast();
+        faults.add(fault.withRepair(fault.span().end() + seconds * SECOND));
+        return this;
+    }
+
+    HandMade add(Event event) {
+        events.add(event);
         return this;
     }
 

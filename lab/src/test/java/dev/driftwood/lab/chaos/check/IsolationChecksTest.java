@@ -189,9 +189,12 @@ class IsolationChecksTest {
     }
 
     @Test
-    void survivorsWithoutCpuAreExcusedInAShortFault() {
-        loseTheShardOf(STRUCK, 100).saturated(100, "s3").after(10).reads(6, SPARED, MISSING, 2);
+    void survivorsWithoutCpuAreExcusedJustAfterANodeHasStarted() {
+        story.after(100).fault(1, "kill", "s4").restarting(1, 2).after(1);
+        loseTheShardOf(STRUCK, 100).saturated(100, "s3").after(20).reads(6, SPARED, MISSING, 2);
         assertThat(story.broken()).isEmpty();
+
+        assertThat(story.after(50).reads(6, SPARED, MISSING, 2).broken()).containsExactly(Promise.ISOLATED);
     }
 
     @Test
@@ -257,11 +260,11 @@ class IsolationChecksTest {
     }
 
     @Test
-    void anIslandOfTwoNodesIsExemptAndItsCallsAreCounted() {
+    void anIslandOfTwoNodesIsExcusedByNameAndItsCallsAreCounted() {
         loseTheShardOf(STRUCK, 100).fault(100, "cut_in_halves", "s4").after(10).reads(6, SPARED, UNAVAILABLE, 0);
         assertThat(story.broken()).isEmpty();
         assertThat(Verdict.on(story.history()).bystanders())
-                .filteredOn(calls -> calls.during().contains("exempt"))
+                .filteredOn(calls -> calls.during().startsWith(WitnessWait.ISLAND))
                 .singleElement()
                 .matches(calls -> calls.onTime().all() == 6);
     }

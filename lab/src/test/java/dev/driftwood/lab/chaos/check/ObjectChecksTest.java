@@ -204,7 +204,7 @@ class ObjectChecksTest {
         for (int i = 0; i < 20; i++) {
             story.call(new Get(KEY), new Problem(503, ""));
         }
-        assertThat(endingAs(1, "old")).containsExactly(Promise.PROGRESS);
+        assertThat(endingAs(1, "old")).containsExactlyInAnyOrder(Promise.ISOLATED, Promise.PROGRESS);
     }
 
     private Set<Promise> endingAs(long version, String name) {

@@ -29,6 +29,7 @@ class TriggerCheckTest {
             1 ? 3,    1.0 1.1 3.0 3.1,          never acted on version 2
             1,        1.0 1.1 1.0 1.1,          once for version 1
             1,        1.0 1.0 1.1,              once for version 1
+            1 2,      1.0 2.0 1.1 2.1,          two versions at once
             1,        1.0,                      once for version 1
             1 -2,     1.0 1.1 2.0 2.1,          which no write made
             1 ?,      1.0 1.1 2.0 2.1,          which no write made

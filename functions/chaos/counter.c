@@ -1,0 +1,28 @@
+// An ordinary program that campaigns run several times at once. It takes a lock as SQLite does, adds one to the number
+// in a file, and prints what that was. LockCheck.java judges what they all printed.
+
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+// A failed invocation may have left the lock behind.
+enum { MOST_TRIES = 20 };
+
+int main(int argc, char **argv) {
+  if (argc != 2) abort();
+  char lock[1024];
+  snprintf(lock, sizeof lock, "%s.lock", argv[1]);
+  for (int tries = 1; mkdir(lock, 0777) != 0; tries++) {
+    if (errno != EEXIST) abort();
+    if (tries == MOST_TRIES) return printf("busy") < 0;
+  }
+
+  int count = 0;
+  FILE *file = fopen(argv[1], "r");
+  if (file && (fscanf(file, "%d", &count) != 1 || fclose(file) != 0)) abort();
+  file = fopen(argv[1], "w");
+  if (!file || fprintf(file, "%d", count + 1) < 0 || fclose(file) != 0 || rmdir(lock) != 0) abort();
+  return printf("%d", count) < 0;
+}
