@@ -44,7 +44,7 @@ class AdmissionSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, true, 0.45", "12, false, 0.35", "100, true, 1"})
+    @CsvSource({"12, true, 0.45", "12, false, 0.35", "100, true, 0.8"})
     void aSurgeCostsOtherFlowsNothingEvenInItsFirstSecond(int nodes, boolean hasFewHolders, double settlesBelow) {
         var cluster = new QueueingModel(nodes, 2);
         double usual = 0.3 * cluster.capacityFor(THUMBNAIL);
@@ -107,7 +107,7 @@ class AdmissionSimulationTest {
 
         double fresh = perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS);
         assertThat(perSecond(cluster, admitted(Flow.RETRIES), 5, SECONDS)).isBetween(3 * fresh, 12 * fresh);
-        assertThat(perSecond(cluster, admitted(Flow.BACKGROUND), 5, SECONDS)).isBetween(fresh / 128, fresh / 32);
+        assertThat(perSecond(cluster, admitted(Flow.BACKGROUND), 5, SECONDS)).isBetween(Math.max(1, fresh / 128), fresh / 32);
     }
 
     @ParameterizedTest

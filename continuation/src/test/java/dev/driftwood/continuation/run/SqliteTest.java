@@ -46,7 +46,7 @@ class SqliteTest {
     void twelveConcurrentIncrementsLoseNoUpdate() {
         stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
 
-        for (int round = 1; round <= 4; round++) {
+        for (int round = 1; round <= 20; round++) {
             List<Outcome> outcomes = Runs.interleaved(
                     sqlite, inputs(DATABASE, "update t set n = n + 1"), 12, objects, new Random(round));
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class TriggerSimulationTest {
     private static final long FIRST = Long.getLong("simulation.first", 1);
-    private static final long SEEDS = Long.getLong("simulation.seeds", 200);
+    private static final long SEEDS = Long.getLong("simulation.seeds", 500);
 
     @Test
     void eachVersionIsActedOnExactlyOnce() {

@@ -55,7 +55,7 @@ class OverloadTest {
     @AfterEach
     void noNodeWasHarmed() {
         for (LabNode node : cluster.nodes().nodes()) {
-            assertThat(node.log()).doesNotContain("OutOfMemoryError", "keeps its own scheduler");
+            assertThat(node.log()).doesNotContain("OutOfMemoryError", " ERROR ", "keeps its own scheduler");
             assertThat(node.process().orElseThrow().peakResidentBytes()).isLessThan(MEMORY_BYTES);
         }
     }

@@ -47,10 +47,9 @@ record Races(Clients clients, UnaryOperator<String> newId, String name, Keys key
         }
         contend((one, number) -> {
             if (number == 0) {
-                one.dawdle(COMPLETION_MILLIS);
                 s3().deleteBucket(one.any(), bucket);
             } else {
-                one.dawdle(number == 1 ? 2 * COMPLETION_MILLIS : DELETION_MILLIS);
+                one.dawdle(number == 1 ? 2 * COMPLETION_MILLIS : number * DELETION_MILLIS);
                 String key = bucket + "/" + number;
                 keys.used().add(key);
                 clients.put(one.any(), key, one.value(number), Request.ALWAYS);
