@@ -40,6 +40,7 @@ class CampaignTest {
 
         Report report = new Campaign(recording, spec, KINDS).run().withOnTimeMeaning(ON_TIME);
 
+        System.out.println(report.summary());
         assertThat(report.verdict().passed())
                 .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
                 .isTrue();

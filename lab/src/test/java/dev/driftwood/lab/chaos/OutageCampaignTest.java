@@ -33,6 +33,7 @@ class OutageCampaignTest {
 
         Report report = new Campaign(recording, spec, Set.of()).run(plan).withOnTimeMeaning(CampaignTest.ON_TIME);
 
+        System.out.println(report.summary());
         assertThat(report.verdict().passed())
                 .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
                 .isTrue();

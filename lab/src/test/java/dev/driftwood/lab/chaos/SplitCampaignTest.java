@@ -31,6 +31,7 @@ class SplitCampaignTest {
         Report report =
                 new Campaign(recording, spec, Set.of(FaultKind.SPLIT)).run().withOnTimeMeaning(CampaignTest.ON_TIME);
 
+        System.out.println(report.summary());
         assertThat(report.verdict().passed())
                 .withFailMessage("%s%nSee %s", report.summary(), dir.resolve(Report.TIMELINE_FILE))
                 .isTrue();

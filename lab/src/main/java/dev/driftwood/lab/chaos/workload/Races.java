@@ -49,7 +49,7 @@ record Races(Clients clients, UnaryOperator<String> newId, String name, Keys key
             if (number == 0) {
                 s3().deleteBucket(one.any(), bucket);
             } else {
-                one.dawdle(number == 1 ? 2 * COMPLETION_MILLIS : number * DELETION_MILLIS);
+                one.dawdle(number == 1 && one.random.nextBoolean() ? COMPLETION_MILLIS : 3 * DELETION_MILLIS);
                 String key = bucket + "/" + number;
                 keys.used().add(key);
                 clients.put(one.any(), key, one.value(number), Request.ALWAYS);
