@@ -1,5 +1,6 @@
 package dev.driftwood.lab.chaos.check;
 
+import dev.driftwood.lab.chaos.history.Event.Saturation;
 import dev.driftwood.lab.chaos.history.Event.Call;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
@@ -24,6 +25,9 @@ import java.util.stream.LongStream;
  */
 final class TriggerCheck {
     private static final int LINES_QUOTED = 4;
+
+    /** A backlog that built up while nodes were busy takes a while to drain. */
+    private static final long DRAINING_MICROS = 60_000_000;
 
     /** What the rest of the history shows of one object's versions. */
     private static final class Versions {
@@ -105,22 +109,28 @@ final class TriggerCheck {
     }
 
     /**
-     * A triggered invocation is timed from the reply to the write that caused it, since no client sees it accepted. Its
+     * No client sees a triggered invocation accepted, so it is timed from when its first line was seen. Until then its
+     * event may be waiting for a busy node. If none has lately been busy, it is timed from the write that caused it. Its
      * object is written just once, so it has no other invocation to wait for.
      */
-    static List<Violation> lateAmong(List<Call> calls, Conditions conditions) {
+    static List<Violation> lateAmong(List<Call> calls, Conditions conditions, List<Saturation> saturations) {
         Map<String, Call> writes = new HashMap<>();
+        Map<Request.Tally, Long> seenRunning = new HashMap<>();
         Map<String, Violation> late = new TreeMap<>();
         for (Call call : calls) {
             String object = call.request().subject();
             Call write = writes.get(object);
             if (call.request() instanceof Request.Put && call.reply() instanceof Reply.Saved) {
                 writes.put(object, call);
-            } else if (call.request() instanceof Request.Tally tally
-                    && write != null
-                    && write.span().precedes(call.span())
-                    && lacksTheLastLine(call, write)) {
-                var span = new Span(write.span().end(), call.span().start());
+            } else if (call.request() instanceof Request.Tally tally && write != null && lacksLine(1, call, write)) {
+                if (!lacksLine(0, call, write)) {
+                    seenRunning.putIfAbsent(tally, call.span().end());
+                }
+                var lately = new Span(write.span().end() - DRAINING_MICROS, call.span().start());
+                long from = saturations.stream().anyMatch(busy -> busy.span().overlaps(lately))
+                        ? seenRunning.getOrDefault(tally, Span.NEVER)
+                        : write.span().end();
+                var span = new Span(Math.min(from, lately.end()), lately.end());
                 Duration waited = conditions.reachable().longestWithin(span, List.of(object, tally.key()));
                 if (waited.compareTo(OutcomeCheck.TIME_TO_OUTCOME) > 0) {
                     String what = "trigger %s had not finished with it after %d s with a majority"
@@ -132,9 +142,9 @@ final class TriggerCheck {
         return List.copyOf(late.values());
     }
 
-    private static boolean lacksTheLastLine(Call read, Call write) {
-        String last = Request.Tally.label(Long.toString(((Reply.Saved) write.reply()).version()), 1);
-        return linesOf(read).filter(lines -> !lines.contains(last)).isPresent();
+    private static boolean lacksLine(int line, Call read, Call write) {
+        String label = Request.Tally.label(Long.toString(((Reply.Saved) write.reply()).version()), line);
+        return linesOf(read).filter(lines -> !lines.contains(label)).isPresent();
     }
 
     private static Optional<List<String>> linesOf(Call read) {

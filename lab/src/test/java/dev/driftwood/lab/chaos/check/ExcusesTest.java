@@ -201,6 +201,16 @@ class ExcusesTest {
         assertThat(story.after(1).call(tally, halfDone).broken()).contains(Promise.ANSWER);
     }
 
+    @Test
+    void busyNodesMayKeepAnEventWaitingButNotItsInvocation() {
+        var tally = new Request.Tally(KEY, "t");
+        var halfDone = new Reply.Found(1, digest("x"), List.of(Request.Tally.label("1", 0)), null);
+        story.saturated(200, "s0").put(KEY, "x", new Reply.Saved(1)).after(60).call(tally, MISSING);
+        assertThat(story.call(tally, halfDone).broken()).doesNotContain(Promise.ANSWER);
+
+        assertThat(story.after(30).call(tally, halfDone).broken()).contains(Promise.ANSWER);
+    }
+
     private HandMade restartWithout(String kind, String... away) {
         return story.fault(5, kind, "s0", "s1", "s2", "s3", "s4").fault(100, kind, away);
     }
