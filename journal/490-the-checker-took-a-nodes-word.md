@@ -19,7 +19,7 @@ A fault ends when it is undone. What a node says can shorten its time to come ba
 | ISOLATED skips the time between faults, and one side of a cut | Both are judged |
 | ISOLATED skips any second with saturated cores | Only for a minute after a node's start, and those calls are counted |
 | A starved node anywhere excuses every failure | Only in a shard whose majority needs it |
-| An outage at any time in an invocation's life excuses its failure | Only one within 5 s of when it can have failed |
+| An outage at any time in an invocation's life excuses its failure | Only one that lasted until 10 s before it was last seen pending |
 | Flipped bits and a nearly full disk cost a node its place in a majority | They do not. A full disk must serve reads |
 | 500, a dropped connection, a death on a full disk, a logged error | Violations |
 | A node with any fault but a cut may take any time to reply | Only a stopped or starved one |

@@ -19,11 +19,8 @@ final class CompletionCheck {
     /** The other failures have causes that no waiting can cure: a full disk, or a version that has been collected. */
     private static final Set<String> GIVING_UP = Set.of("timed_out", "too_many_attempts");
 
-    /** No invocation is given less time. */
-    private static final long LEAST_TIME_LIMIT_MICROS = 18_000_000;
-
-    /** A shard whose nodes are back has a leader within this time. */
-    private static final long ELECTION_MICROS = 5_000_000;
+    /** A shard whose nodes are back has a leader, and has been found again by those who wait for it, within this time. */
+    private static final long RETURN_MICROS = 10_000_000;
 
     private CompletionCheck() {}
 
@@ -66,8 +63,6 @@ final class CompletionCheck {
             // Its home had chosen to let it wait.
             return invocation.ending().orElseThrow().span();
         }
-        boolean timedOut = invocation.outcome().orElseThrow().errorCode().equals("timed_out");
-        long earliest = Math.max(lastPending, life.start() + (timedOut ? LEAST_TIME_LIMIT_MICROS : 0));
-        return new Span(Math.min(earliest, life.end()) - ELECTION_MICROS, life.end());
+        return new Span(Math.min(lastPending, life.end()) - RETURN_MICROS, life.end());
     }
 }

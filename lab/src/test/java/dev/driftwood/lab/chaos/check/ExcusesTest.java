@@ -178,7 +178,7 @@ class ExcusesTest {
     @Test
     void anOutageThatWasLongOverExcusesNoFailure() {
         story.place(KEY, "s0", "s1", "s2").call(probe(ID, step(APPEND, ID, LOG), step(READ, "", KEY)), PENDING);
-        story.fault(8, "kill", "s1", "s2").after(22).find(ID, GAVE_UP);
+        story.fault(8, "kill", "s1", "s2").after(20).find(ID, STILL_PENDING).find(ID, GAVE_UP);
         assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
     }
 
