@@ -76,8 +76,12 @@ public record Crowd(ClusterSpec spec, Catalogue catalogue, Traffic traffic, doub
             long from = Span.now();
             victim.kill();
             Deadline.after(ABSENCE).pause(ABSENCE);
-            victim.start().awaitReady();
-            faults.add(Fault.during(new Span(from, Span.now()), "kill", List.of(victim.name())));
+            victim.start();
+            Fault fault = Fault.during(new Span(from, Span.now()), "kill", List.of(victim.name()));
+            victim.awaitListening();
+            long listening = Span.now();
+            victim.awaitReady();
+            faults.add(fault.withRestart(listening, Span.now()));
         });
     }
 
