@@ -107,7 +107,8 @@ class AdmissionSimulationTest {
 
         double fresh = perSecond(cluster, admitted(THUMBNAILS), 5, SECONDS);
         assertThat(perSecond(cluster, admitted(Flow.RETRIES), 5, SECONDS)).isBetween(3 * fresh, 12 * fresh);
-        assertThat(perSecond(cluster, admitted(Flow.BACKGROUND), 5, SECONDS)).isBetween(Math.max(1, fresh / 128), fresh / 32);
+        assertThat(perSecond(cluster, admitted(Flow.BACKGROUND), 5, SECONDS))
+                .isBetween(Math.max(1, fresh / 128), fresh / 32);
     }
 
     @ParameterizedTest

@@ -1,7 +1,7 @@
 package dev.driftwood.lab.chaos.check;
 
-import dev.driftwood.lab.chaos.history.Event.Saturation;
 import dev.driftwood.lab.chaos.history.Event.Call;
+import dev.driftwood.lab.chaos.history.Event.Saturation;
 import dev.driftwood.lab.chaos.history.Reply;
 import dev.driftwood.lab.chaos.history.Request;
 import dev.driftwood.lab.chaos.history.Span;
@@ -126,7 +126,8 @@ final class TriggerCheck {
                 if (!lacksLine(0, call, write)) {
                     seenRunning.putIfAbsent(tally, call.span().end());
                 }
-                var lately = new Span(write.span().end() - DRAINING_MICROS, call.span().start());
+                var lately = new Span(
+                        write.span().end() - DRAINING_MICROS, call.span().start());
                 long from = saturations.stream().anyMatch(busy -> busy.span().overlaps(lately))
                         ? seenRunning.getOrDefault(tally, Span.NEVER)
                         : write.span().end();
