@@ -1,5 +1,6 @@
 package dev.driftwood.continuation;
 
+import dev.driftwood.continuation.engine.Guest;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class GuestThread extends Thread {
     /** Address space only: a page of it becomes resident when a function first recurses that far. */
-    private static final long STACK_BYTES = 128L << 20;
+    private static final long STACK_BYTES = Guest.STACK_BYTES + (8L << 20);
 
     /** Half an ordinary thread's weight. With much less, clients that keep asking starve the work that they wait for. */
     private static final int NICENESS = 3;

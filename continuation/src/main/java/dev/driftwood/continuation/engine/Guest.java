@@ -2,8 +2,14 @@ package dev.driftwood.continuation.engine;
 
 /** One instance of a module, used by one thread at a time. Its whole state is its memory and its globals. */
 public interface Guest {
-    /** Counted, so that whether a recursion with frames of an ordinary size fits never depends on the engine. */
+    /** Counted by {@link CallWeight}, so that whether a recursion traps never depends on the engine. */
     int MAX_CALL_DEPTH = 50_000;
+
+    /**
+     * What guest code may use of its thread's stack, which has 8 MiB more for one frame and for the host. A compiler may keep more
+     * values than the function names, so the count does not prove that this is enough. A run that needs more is refused memory.
+     */
+    int STACK_BYTES = 248 << 20;
 
     /** The one export that the platform calls. */
     String ENTRY_POINT = "_start";

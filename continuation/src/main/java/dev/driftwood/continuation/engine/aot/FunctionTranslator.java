@@ -8,6 +8,7 @@ import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.binary.Opcodes;
 import dev.driftwood.continuation.binary.TypedInstruction;
 import dev.driftwood.continuation.binary.ValueType;
+import dev.driftwood.continuation.engine.CallWeight;
 import dev.driftwood.continuation.engine.aot.Statement.Assignment;
 import dev.driftwood.continuation.engine.aot.Statement.Jump;
 import dev.driftwood.continuation.engine.aot.Statement.Other;
@@ -51,7 +52,8 @@ final class FunctionTranslator {
     String translate(int index) {
         function.instructions().forEach(instruction -> instruction.targets().forEach(this::labelOf));
         function.instructions().forEach(this::translateControl);
-        boolean calls = function.instructions().stream().anyMatch(TypedInstruction::isCall);
+        int weight = CallWeight.of(function);
+        boolean calls = weight > 0;
         String kind = calls ? "" : "_LEAF";
         String lastPoll = calls || function.instructions().size() > SHORT_INSTRUCTIONS ? "DW_POLL; " : "";
         List<ValueType> results = function.signature().results();
@@ -63,7 +65,7 @@ final class FunctionTranslator {
         IntStream.range(0, function.signature().parameters().size())
                 .forEach(parameter -> stack.variables().remove(local(parameter)));
         stack.variables().forEach((name, type) -> c.append(Operands.cType(type) + " " + name + " = 0; "));
-        c.append("DW_ENTER" + kind + "(" + index + ");\n");
+        c.append("DW_ENTER" + kind + "(" + index + ", " + weight + ");\n");
         statements.forEach(statement -> c.append(statement.c()).append('\n'));
         return c.append("}\n").toString();
     }

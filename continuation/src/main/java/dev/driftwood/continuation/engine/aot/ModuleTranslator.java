@@ -131,7 +131,7 @@ final class ModuleTranslator {
                 + "#define DW_TABLE_SIZE " + module.tableSize() + "\n"
                 + "#define DW_MAX_DEPTH " + Guest.MAX_CALL_DEPTH + "\n"
                 + "#define DW_FREE_STACK_BYTES " + Host.FREE_STACK_BYTES + "\n"
-                + "#define DW_STACK_BYTES " + NativeGuest.STACK_BYTES + "\n";
+                + "#define DW_STACK_BYTES " + Guest.STACK_BYTES + "\n";
     }
 
     /** Each import is a function that passes its arguments to the host. They are all integers. */

@@ -52,7 +52,7 @@ public final class NativeEngine implements Engine {
 
     @Override
     public String name() {
-        return "native-9-" + Toolchain.PROCESSOR;
+        return "native-10-" + Toolchain.PROCESSOR;
     }
 
     /** Throws {@link UncheckedIOException} if this machine is at fault, and not the module. */

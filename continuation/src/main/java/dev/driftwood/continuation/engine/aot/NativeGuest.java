@@ -8,6 +8,7 @@ import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.engine.Trap;
 import dev.driftwood.continuation.engine.Trap.Cause;
+import dev.driftwood.continuation.memory.MemoryRefused;
 import dev.driftwood.continuation.wire.NativeCode;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -25,21 +26,19 @@ import org.jspecify.annotations.Nullable;
  * Java's side of {@code binding.h}, whose instance it lays out:
  *
  * <pre>
- * 0 memory's base   8 its pages   16 accessible bytes   24 stopped   28 depth   32 calls   40 leaf
- * 48 stack floor   56 host        64 host threw         72 way out   80 globals, 8 bytes each
+ * 0 memory's base   8 its pages   12 excess   16 accessible bytes   24 stopped   28 depth   32 calls   40 leaf
+ * 48 stack floor    56 host       64 host threw           72 way out   80 globals, 8 bytes each
  * </pre>
  */
 final class NativeGuest implements Guest {
     /** The binding reports a trap by its place here, plus one. */
     static final List<Cause> CAUSES = List.of(Cause.values());
 
-    /** What guest code may use of a guest thread's stack. The rest is for one more frame, and for the host. */
-    static final int STACK_BYTES = 24 << 20;
-
     static final int MAX_FRAME_BYTES = 1 << 20;
 
     private static final int BASE = 0;
     private static final int PAGES = 8;
+    private static final int EXCESS = 12;
     private static final int ACCESSIBLE = 16;
     private static final int STOPPED = 24;
     private static final int DEPTH = 28;
@@ -100,6 +99,7 @@ final class NativeGuest implements Guest {
         assert thread.running == null;
         thread.running = this;
         instance.set(JAVA_INT, DEPTH, 0);
+        instance.set(JAVA_INT, EXCESS, 0);
         instance.set(ADDRESS, CALLS, thread.calls);
         instance.set(JAVA_LONG, LEAF, NO_LEAF);
         try {
@@ -169,6 +169,9 @@ final class NativeGuest implements Guest {
             return switch (importIndex) {
                 case GROW_MEMORY -> guest.host.growMemory((int) arguments[0]);
                 case RESERVE_STACK -> {
+                    if (arguments[0] > STACK_BYTES) {
+                        throw new MemoryRefused();
+                    }
                     guest.host.reserveThreadStack(arguments[0]);
                     yield 0;
                 }

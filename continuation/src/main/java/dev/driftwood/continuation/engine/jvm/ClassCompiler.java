@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.binary.DecodedFunction;
 import dev.driftwood.continuation.binary.Encoder;
+import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.binary.ModuleExcerpt;
 import dev.driftwood.continuation.binary.Opcodes;
+import dev.driftwood.continuation.engine.CallWeight;
 import dev.driftwood.continuation.engine.jvm.split.SplitModule;
 import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import java.util.BitSet;
@@ -39,13 +42,18 @@ final class ClassCompiler {
     static final String MAIN_CLASS = "guest.Module";
 
     private final IntConsumer progress;
+
+    /** Of each function as it was before any was split. */
+    private final int[] weights;
+
     private final FunctionGroups groups = new FunctionGroups();
     private final Map<String, ByteString> packedClasses = new TreeMap<>();
 
     /** The functions whose classes are final. */
     private final BitSet done = new BitSet();
 
-    private ClassCompiler(IntConsumer progress) {
+    private ClassCompiler(int[] weights, IntConsumer progress) {
+        this.weights = weights;
         this.progress = progress;
     }
 
@@ -62,7 +70,7 @@ final class ClassCompiler {
                 toSplit.add(imports + body);
             }
         }
-        var compiler = new ClassCompiler(progress);
+        var compiler = new ClassCompiler(weightsOf(module), progress);
         while (true) {
             var split = SplitModule.of(module, declarations, toSplit, thresholds);
             SortedSet<Integer> tooLong = compiler.compileWhatIsLeft(split, imports);
@@ -76,6 +84,21 @@ final class ClassCompiler {
                 }
             }
         }
+    }
+
+    private static int[] weightsOf(BinaryModule module) throws InvalidModuleException {
+        var declarations = ModuleDeclarations.of(module);
+        int[] weights = new int[declarations.functionCount()];
+        int function = declarations.importCount();
+        try {
+            for (ByteString body : module.bodies()) {
+                weights[function] = CallWeight.of(DecodedFunction.of(declarations, function, body));
+                function++;
+            }
+        } catch (IllegalArgumentException e) {
+            throw new InvalidModuleException("it is not valid WebAssembly: " + e.getMessage(), e);
+        }
+        return weights;
     }
 
     /** Returns the functions that are too long. */
@@ -116,7 +139,7 @@ final class ClassCompiler {
         // Each class is tightened as Endive emits it, so that Endive itself notices a method that turns out too large.
         CompilerResult compiled = runEndive(
                 wasm,
-                (group, bytes) -> isKept.test(group) ? Tightening.apply(bytes, split, excerpt::originalOf) : bytes);
+                (group, bytes) -> isKept.test(group) ? Tightening.apply(bytes, split, weights, excerpt::originalOf) : bytes);
         compiled.classBytes()
                 .forEach((name, bytes) -> FunctionGroups.groupOf(name).stream()
                         .filter(isKept)

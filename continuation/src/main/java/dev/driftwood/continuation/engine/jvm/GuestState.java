@@ -4,6 +4,7 @@ import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
 import dev.driftwood.continuation.engine.Trap;
 import dev.driftwood.continuation.engine.Trap.Cause;
+import dev.driftwood.continuation.memory.MemoryRefused;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -13,12 +14,6 @@ import java.lang.foreign.MemorySegment;
 @SuppressWarnings("StaticAssignmentOfThrowable") // Traps are immutable, and a constant is the least code to throw.
 public final class GuestState extends EndiveMemory {
     public static final Trap STOPPED = new Trap(Cause.STOPPED);
-
-    /** As much as the native engine allows for all its frames. */
-    private static final long MAX_FRAME_BYTES = 24 << 20;
-
-    /** What guest code may use of a guest thread's stack, which has 8 MiB more. The JIT's first frames are large. */
-    private static final long STACK_BYTES = 120 << 20;
 
     /** More than any one call can take of the thread's stack, interpreted or compiled, since a method has 64 KiB at most. */
     private static final long MOST_BYTES_PER_CALL = 512 << 10;
@@ -73,30 +68,18 @@ public final class GuestState extends EndiveMemory {
 
     /** Guest code is about to start on this thread. */
     void beginStack() {
-        stackFloor = StackPointer.now() - STACK_BYTES;
+        stackFloor = StackPointer.now() - Guest.STACK_BYTES;
         paidStackBytes = Host.FREE_STACK_BYTES;
-        allowCallsIn(STACK_BYTES);
-    }
-
-    /** For a piece of a split function, which takes stack but is no call to the other engine. */
-    public void enterPiece() {
-        if (--callsThatFit < 0) {
-            measureStack();
-        }
-    }
-
-    public void leavePiece() {
-        poll();
-        callsThatFit = Math.min(callsThatFit + 1, callsThatFitted);
+        allowCallsIn(Guest.STACK_BYTES);
     }
 
     private void measureStack() {
         long left = StackPointer.now() - stackFloor;
         if (left < 0) {
-            throw new Trap(Cause.CALL_DEPTH);
+            throw new MemoryRefused();
         }
-        if (STACK_BYTES - left > paidStackBytes) {
-            paidStackBytes = Math.min((STACK_BYTES - left) * 5 / 4, STACK_BYTES);
+        if (Guest.STACK_BYTES - left > paidStackBytes) {
+            paidStackBytes = Math.min((Guest.STACK_BYTES - left) * 5 / 4, Guest.STACK_BYTES);
             host.reserveThreadStack(paidStackBytes);
         }
         allowCallsIn(left);
@@ -107,20 +90,20 @@ public final class GuestState extends EndiveMemory {
         callsThatFit = callsThatFitted;
     }
 
-    public void enter() {
+    public void enter(int weight) {
         poll();
-        enterPiece();
-        if (++depth > Guest.MAX_CALL_DEPTH) {
+        depth += weight;
+        if (depth > Guest.MAX_CALL_DEPTH) {
             throw new Trap(Cause.CALL_DEPTH);
+        }
+        if (--callsThatFit < 0) {
+            measureStack();
         }
     }
 
     /** Returns the frame to go back to. */
     public long[] pushFrame(int slots) {
         frameBytes += (long) slots * Long.BYTES;
-        if (frameBytes > MAX_FRAME_BYTES) {
-            throw new Trap(Cause.CALL_DEPTH);
-        }
         host.reserveFrames(frameBytes);
         long[] callers = frame;
         frame = new long[slots];
@@ -132,8 +115,9 @@ public final class GuestState extends EndiveMemory {
         frame = callers;
     }
 
-    public void leave() {
-        leavePiece();
-        depth--;
+    public void leave(int weight) {
+        poll();
+        callsThatFit = Math.min(callsThatFit + 1, callsThatFitted);
+        depth -= weight;
     }
 }

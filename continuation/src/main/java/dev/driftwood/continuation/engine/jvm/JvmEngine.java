@@ -72,7 +72,7 @@ public final class JvmEngine implements Engine {
 
     @Override
     public String name() {
-        return "jvm-9";
+        return "jvm-10";
     }
 
     @Override

@@ -58,17 +58,20 @@ final class Tightening {
 
     private final boolean isPiece;
 
+    /** Zero for a piece, which is no call to the other engine. */
+    private final int weight;
+
     /** The local variables that hold the current frame, and the one to go back to. */
     private final int frame;
 
     private final int callersFrame;
 
     /** The class is that of an excerpt, whose functions have other indices in the module. */
-    static byte[] apply(byte[] classFile, SplitModule split, IntUnaryOperator originalOf) {
+    static byte[] apply(byte[] classFile, SplitModule split, int[] weights, IntUnaryOperator originalOf) {
         var functions = new ClassNode();
         new ClassReader(classFile).accept(functions, ClassReader.SKIP_FRAMES);
         functions.methods.replaceAll(
-                method -> method.name.startsWith("func_") ? tighten(method, split, originalOf) : method);
+                method -> method.name.startsWith("func_") ? tighten(method, split, weights, originalOf) : method);
         var writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES) {
             @Override
             protected String getCommonSuperClass(String one, String other) {
@@ -79,15 +82,16 @@ final class Tightening {
         return writer.toByteArray();
     }
 
-    private static MethodNode tighten(MethodNode function, SplitModule split, IntUnaryOperator originalOf) {
+    private static MethodNode tighten(MethodNode function, SplitModule split, int[] weights, IntUnaryOperator originalOf) {
         int index = originalOf.applyAsInt(Integer.parseInt(function.name.substring("func_".length())));
-        MethodNode inLine = new Tightening(function, index, split, true).rewrite();
+        int weight = index < weights.length ? weights[index] : 0;
+        MethodNode inLine = new Tightening(function, index, weight, split, true).rewrite();
         var size = new CodeSizeEvaluator(null);
         inLine.accept(size);
-        return size.getMaxSize() <= MAX_METHOD_BYTES ? inLine : new Tightening(function, index, split, false).rewrite();
+        return size.getMaxSize() <= MAX_METHOD_BYTES ? inLine : new Tightening(function, index, weight, split, false).rewrite();
     }
 
-    private Tightening(MethodNode function, int index, SplitModule split, boolean inLine) {
+    private Tightening(MethodNode function, int index, int weight, SplitModule split, boolean inLine) {
         function.instructions.resetLabels();
         this.original = Arrays.asList(function.instructions.toArray());
         this.result = new MethodNode(function.access, function.name, function.desc, null, null);
@@ -105,6 +109,7 @@ final class Tightening {
         this.frame = scratch + MemoryAccess.SCRATCH_SLOTS;
         this.callersFrame = frame + 1;
         this.split = split;
+        this.weight = weight;
         this.frameSlots = split.frameSlots().get(index);
         this.isPiece = index >= split.firstPiece();
     }
@@ -114,7 +119,7 @@ final class Tightening {
         code.checkcast(Type.getObjectType(STATE));
         code.store(state, OBJECT_TYPE);
         if (makesCalls) {
-            callOnState(isPiece ? "enterPiece" : "enter");
+            count("enter");
         }
         if (frameSlots != null) {
             code.load(state, OBJECT_TYPE);
@@ -177,7 +182,7 @@ final class Tightening {
             code.invokevirtual(STATE, "popFrame", "([J)V", false);
         }
         if (makesCalls) {
-            callOnState(isPiece ? "leavePiece" : "leave");
+            count("leave");
         } else if (isPiece || original.size() > SHORT_INSTRUCTIONS) {
             callOnState("poll");
         }
@@ -247,6 +252,12 @@ final class Tightening {
         code.getstatic(STATE, "STOPPED", TRAP_DESCRIPTOR);
         code.athrow();
         code.mark(running);
+    }
+
+    private void count(String method) {
+        code.load(state, OBJECT_TYPE);
+        code.iconst(weight);
+        code.invokevirtual(STATE, method, "(I)V", false);
     }
 
     private void callOnState(String method) {

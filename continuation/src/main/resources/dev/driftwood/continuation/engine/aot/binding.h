@@ -13,6 +13,7 @@ typedef float f32; typedef double f64;
 typedef struct {
   u8 *base;
   u32 pages;
+  u32 excess; /* what the running functions weigh beyond one each */
   u64 size;
   volatile u32 stopped;
   volatile u32 depth; /* these three are read after a trap, which clang cannot see */
@@ -64,16 +65,18 @@ typedef union __attribute__((packed)) {
   __builtin_memmove(dw_base + (u32)to, dw_base + (u32)from, (u32)length)
 #define DW_GROW(pages) (u32)dw_host(instance, -1, (u64[]){pages})
 
-#define DW_ENTER_LEAF(index) DW_MEMORY; instance->leaf = index
+#define DW_ENTER_LEAF(index, weight) DW_MEMORY; instance->leaf = index
 #define DW_LEAVE_LEAF instance->leaf = -1
-#define DW_ENTER(index)                   \
+#define DW_ENTER(index, weight)           \
   DW_MEMORY;                              \
   const u32 dw_depth = instance->depth++; \
   instance->calls[dw_depth] = index;      \
   DW_POLL;                                \
-  DW_REQUIRE(dw_depth < DW_MAX_DEPTH, CALL_DEPTH); \
+  enum { dw_excess = weight - 1 };        \
+  instance->excess += dw_excess;          \
+  DW_REQUIRE(dw_depth + instance->excess < DW_MAX_DEPTH, CALL_DEPTH); \
   if (!DW_LIKELY((char *)__builtin_frame_address(0) > instance->stack_floor)) dw_lower_floor(instance)
-#define DW_LEAVE instance->depth = dw_depth
+#define DW_LEAVE instance->depth = dw_depth; instance->excess -= dw_excess
 #define DW_CHECK_CALLEE(at, id) DW_REQUIRE(at < DW_TABLE_SIZE && dw_table[at].signature == id, BAD_FUNCTION_POINTER)
 
 #ifdef DW_ENTRY_POINT
@@ -87,11 +90,10 @@ u64 dw_host(dw_instance *instance, s32 import, u64 *arguments) {
   return result;
 }
 
-/* Has the host pay for twice the stack that is in use. The way out lies where the stack began. */
+/* Has the host pay for twice the stack that is in use. It refuses more than there is. The way out lies where the stack began. */
 __attribute__((preserve_most)) void dw_lower_floor(dw_instance *instance) {
   u64 used = (u64)instance->way_out - (u64)__builtin_frame_address(0);
-  if (used >= DW_STACK_BYTES) dw_trap(instance, DW_CALL_DEPTH);
-  u64 paid = 2 * used < DW_STACK_BYTES ? 2 * used : DW_STACK_BYTES;
+  u64 paid = DW_MOST(used + 1, DW_LEAST(2 * used, DW_STACK_BYTES));
   dw_host(instance, -2, &paid);
   instance->stack_floor = (char *)((u64)instance->way_out - paid);
 }
