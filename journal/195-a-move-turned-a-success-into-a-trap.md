@@ -16,7 +16,7 @@ A saved stack could be only 8 MiB, and that was noticed only while it was being 
 - The limit is 16 MiB, so the recursion above succeeds. It is less than either engine has room for, so that it is met first.
 - That recursion also trapped on the JVM engine, whose frames are about five times as large, so a move between engines had the same
   effect. Its stack may now be 120 MiB, which [is paid for](196-stacks-and-histories-were-in-no-budget.md). At 40,000 calls, both engines ran
-  frames of 60 numbers, and neither ran 75. For frames that large which never call the host, the engine and the JIT still decide, as the guide says.
+  frames of 60 numbers, and neither ran 75. For frames that large which never call the host, the engine and the JIT still decided, until [journal 358](358-large-frames-nest-deeper-on-one-engine.md).
 
 ## Test
 

@@ -1,7 +1,5 @@
 # Very large frames nest deeper on one engine than on the other
 
-**This is still open.**
-
 ## How it showed
 
 A recursion of 10,000 calls, in a long function with 1,000 locals, succeeds on one engine and traps on the other.
@@ -12,15 +10,18 @@ Calls are counted alike, but bytes are not. Each engine stops at the end of its 
 
 ## Fix
 
-None. The engines would agree if preparing charged each call a size that neither can exceed. A compiler may keep any value that a function computes, so
-the only such size that we found is 8 bytes for each instruction. The script engine's interpreter has 11,603, which would leave a script about 270 calls
-of the native stack, where it is promised thousands. Charging only live locals, as [calls that may pause](195-a-move-turned-a-success-into-a-trap.md) do, would make the
-difference rarer and not end it: this function has none. Both were worked out on paper, and neither was built.
+Both engines count a call once for each 64 locals and operands of its function (`CallWeight`), against the same 50,000. That follows from the module alone, and is now the only way to trap for depth in a call that cannot pause.
+Both may use 248 MiB of stack, which is about 80 bytes for each value. The JIT's first frames [take about 48](195-a-move-turned-a-success-into-a-trap.md).
+
+The count cannot prove that this is enough, since a compiler may keep values that the function never names. A count that could would leave a script about 270 calls. So the end of the real
+stack is no longer a trap. The run is refused memory, as on a node that is full, and the platform and not the function fails if no attempt has room. That takes frames of over 5 KB from a function with few locals.
 
 ## Test
 
-`WideFramesTest.aRecursionOfLargeFramesEndsAlikeOnBothEngines` is expected to fail.
+`WideFramesTest` has the first reproduction. It also finds the deepest recursion that fits natively, for four sizes of frame, and requires the same depth of the JVM engine as that warms up.
+A third test has frames that only clang makes large. All but the smallest size fail without the fix.
 
 ## Cost
 
-None.
+A function with many locals nests less deeply than it could natively, even if few are live: 1,000 locals allow about 3,100 calls. A guest thread has 256 MiB of address space, which is paid for only as it is used.
+A native call loads one more word, and preparing decodes each function once more. Neither was measured. Both engines have new names, so all code is compiled again.
