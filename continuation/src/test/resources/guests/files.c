@@ -349,6 +349,12 @@ static void replace_under_anothers_folder(void) {
   let_another_write();
 }
 
+/* As a worker takes a job from a queue. */
+static void claim_by_unlinking(void) {
+  if (unlink("/b/data") == 0) printf("mine");
+  else CHECK(errno == ENOENT);
+}
+
 static void read_across_a_lock(void) {
   char text[4] = "";
   int file = open("/b/data", O_RDONLY);
@@ -549,7 +555,7 @@ int main(int argc, char **argv) {
                CASE(copy_a_stale_read_of_a_task), CASE(fill_a_new_folder), CASE(only_read_under_a_lock),
                CASE(fail_after_removing_anothers_folder), CASE(fail_after_failing_to_remove_a_folder),
                CASE(fail_after_renaming_a_temporary_file), CASE(fail_after_releasing_the_lock_of_a_write),
-               CASE(fail_while_writing_a_new_file), CASE(replace_under_anothers_folder),
+               CASE(fail_while_writing_a_new_file), CASE(claim_by_unlinking), CASE(replace_under_anothers_folder),
                CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
                CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

@@ -30,6 +30,9 @@ final class BucketFileSystem implements FileSystem {
     /** Far deeper than any tree that a program removes from the leaves up. */
     private static final int MAX_EMPTIED_FOLDERS = 64;
 
+    /** A file that is written without pause must still be removable, so after so many tries it goes in any version. */
+    private static final int MAX_CONDITIONAL_UNLINKS = 8;
+
     private final Environment environment;
 
     /** Folders that this run has removed something from. They go on existing for it, even if no key is left in them. */
@@ -103,7 +106,11 @@ final class BucketFileSystem implements FileSystem {
         // Nothing of a file that was created exclusively has reached the store, and what is there is not this file.
         ObjectStatus object = unsaved != null && unsaved.isExclusive ? null : environment.lookUps.stat(name, unsaved);
         if (object != null && !object.isSurelyMissing()) {
-            deleteObject(name);
+            if (!tryDelete(name, object.ifPermitted())) {
+                environment.lookUps.noteOvertaken();
+                unlink(name);
+                return;
+            }
         } else if (unsaved == null) {
             // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
@@ -208,13 +215,19 @@ final class BucketFileSystem implements FileSystem {
         environment.reads.forget(key);
     }
 
-    private void deleteObject(String key) {
+    /** Only the version that was found is deleted, so of several programs that unlink one file, only one succeeds. */
+    private boolean tryDelete(String key, Answer.@Nullable Found found) {
         environment.locks.beforeDeleting(key);
-        Condition condition =
-                environment.reads.readUnderLock(key).map(Pin::isCurrent).orElseGet(Condition.Always::new);
-        if (environment.effects.perform(new Effect.Delete(key, condition)) instanceof Answer.ConditionFailed) {
+        Optional<Pin> read = environment.reads.readUnderLock(key);
+        Condition condition = read.map(Pin::isCurrent)
+                .orElseGet(() -> found == null || environment.lookUps.timesOvertaken() >= MAX_CONDITIONAL_UNLINKS
+                        ? new Condition.Always()
+                        : new Condition.IfVersion(found.version()));
+        boolean isDeleted = environment.effects.perform(new Effect.Delete(key, condition)) instanceof Answer.Written;
+        if (!isDeleted && read.isPresent()) {
             throw WriteBehind.conflict(key, "changed");
         }
+        return isDeleted;
     }
 
     private void move(String name, @Nullable Inode unsaved, Answer.@Nullable Found old, String newKey) {

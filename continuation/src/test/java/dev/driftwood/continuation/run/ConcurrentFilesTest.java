@@ -75,6 +75,34 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    void ofThoseThatUnlinkOneFileOnlyOneSucceeds() {
+        for (int seed = 0; seed < 20; seed++) {
+            objects.put("b/data", "job".getBytes(UTF_8));
+            Inputs inputs = Runs.inputs("{\"argv\": [\"files\", \"claim_by_unlinking\"]}");
+
+            assertThat(Runs.interleaved(FILES, inputs, 3, objects, new Random(seed)))
+                    .map(outcome -> ((Outcome.Succeeded) outcome).stdout())
+                    .containsExactlyInAnyOrder("mine", "", "");
+        }
+    }
+
+    @Test
+    void aFileThatIsWrittenWithoutPauseCanStillBeUnlinked() {
+        Outcome outcome = LocalRunner.onGuestThread(() -> {
+            Step step = start(FILES, "claim_by_unlinking");
+            while (step instanceof Step.Yielded(var _, var rest)) {
+                objects.put("b/data", "again".getBytes(UTF_8));
+                Step.Yielded moved = move(FILES, rest);
+                step = moved.rest().resume(objects.answer(moved.effect()));
+            }
+            return ((Step.Finished) step).outcome();
+        });
+
+        assertThat(outcome).isEqualTo(new Outcome.Succeeded("mine", ""));
+        assertThat(objects.get("b/data")).isEmpty();
+    }
+
+    @Test
     void aProgramThatOnlyCreatesAFileLeavesWhatAnotherSavedThere() {
         objects.createBucket("b");
 
