@@ -33,7 +33,9 @@ class ColdCodeTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A call that fits its CPU time natively can run out of it on the JVM engine", with = "on the JVM engine")
+    @ExpectedToFail(
+            issue = "A call that fits its CPU time natively can run out of it on the JVM engine",
+            with = "on the JVM engine")
     void aScriptThatFitsItsLimitNativelyFitsItOnTheJvmEngine(@TempDir Path folder) throws Exception {
         Path script = Files.writeString(folder.resolve("script.js"), """
                 const bytes = new Uint8Array(driftwood.args.bytes);

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.Guests;
-import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.continuation.local.LocalRunner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

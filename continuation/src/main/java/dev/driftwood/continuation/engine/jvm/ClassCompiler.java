@@ -139,7 +139,8 @@ final class ClassCompiler {
         // Each class is tightened as Endive emits it, so that Endive itself notices a method that turns out too large.
         CompilerResult compiled = runEndive(
                 wasm,
-                (group, bytes) -> isKept.test(group) ? Tightening.apply(bytes, split, weights, excerpt::originalOf) : bytes);
+                (group, bytes) ->
+                        isKept.test(group) ? Tightening.apply(bytes, split, weights, excerpt::originalOf) : bytes);
         compiled.classBytes()
                 .forEach((name, bytes) -> FunctionGroups.groupOf(name).stream()
                         .filter(isKept)

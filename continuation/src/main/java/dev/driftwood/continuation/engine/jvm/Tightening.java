@@ -82,13 +82,16 @@ final class Tightening {
         return writer.toByteArray();
     }
 
-    private static MethodNode tighten(MethodNode function, SplitModule split, int[] weights, IntUnaryOperator originalOf) {
+    private static MethodNode tighten(
+            MethodNode function, SplitModule split, int[] weights, IntUnaryOperator originalOf) {
         int index = originalOf.applyAsInt(Integer.parseInt(function.name.substring("func_".length())));
         int weight = index < weights.length ? weights[index] : 0;
         MethodNode inLine = new Tightening(function, index, weight, split, true).rewrite();
         var size = new CodeSizeEvaluator(null);
         inLine.accept(size);
-        return size.getMaxSize() <= MAX_METHOD_BYTES ? inLine : new Tightening(function, index, weight, split, false).rewrite();
+        return size.getMaxSize() <= MAX_METHOD_BYTES
+                ? inLine
+                : new Tightening(function, index, weight, split, false).rewrite();
     }
 
     private Tightening(MethodNode function, int index, int weight, SplitModule split, boolean inLine) {
