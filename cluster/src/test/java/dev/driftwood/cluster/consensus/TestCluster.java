@@ -290,6 +290,10 @@ final class TestCluster implements AutoCloseable {
             return life().transport;
         }
 
+        <Q extends MessageLite, R extends MessageLite> void call(Node peer, Rpc<Q, R> rpc, Q request) throws CallFailed {
+            life().transport.call(peer.id(), rpc, request, Deadline.after(PATIENCE));
+        }
+
         RatisGroups groups() {
             return life().groups;
         }

@@ -171,9 +171,7 @@ final class Standing {
     }
 
     void receivedFrom(NodeId peer, Envelope envelope) throws Refused {
-        if (host.witnesses().isOutdated(peer, envelope.getGeneration())) {
-            throw new Refused("another copy of the disk of " + peer + " has been started");
-        }
+        host.witnesses().checkNotOutdated(peer, envelope.getGeneration());
         host.witnesses().peers().add(peer, envelope.getCounter(), envelope.getProgress());
     }
 

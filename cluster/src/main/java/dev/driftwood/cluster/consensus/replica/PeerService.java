@@ -36,9 +36,7 @@ public record PeerService(
         host.transport()
                 .serve(
                         ReadBarrier.TERM,
-                        (request, _) -> Barrier.newBuilder()
-                                .setTerm(replica(request.getGroup()).raft().latestPossibleTerm())
-                                .build());
+                        (request, caller) -> replica(request.getGroup()).barrier().tellTerm(caller.node(), request));
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));
         host.transport()

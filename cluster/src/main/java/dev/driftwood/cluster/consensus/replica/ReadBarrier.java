@@ -28,7 +28,8 @@ import java.util.Set;
  * arrival, covers it, unless a later leader had been elected by then. That would have put a majority in a later term
  * before the arrival, and terms never fall. So it is enough that a majority is seen, after the arrival, in no later
  * term. The follower that asks is one of them, so in a group of three any read costs one round trip. {@link
- * RequestCoalescer} sees to it that a round serves only reads that arrived before it began.
+ * RequestCoalescer} sees to it that a round serves only reads that arrived before it began. A voter's term says nothing
+ * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it.
  */
 final class ReadBarrier {
     static final Rpc<BarrierRequest, Barrier> RPC =
@@ -66,14 +67,20 @@ final class ReadBarrier {
         return RequestCoalescer.valueNow(rounds.call(group, deadline)).isPresent();
     }
 
+    /** Answers a leader. */
+    Barrier tellTerm(NodeId leader, BarrierRequest request) throws CallFailed.Refused {
+        host.witnesses().checkNotOutdated(leader, request.getGeneration());
+        return answer(raft.latestPossibleTerm()).build();
+    }
+
     /** Answers a follower. */
     Barrier grant(NodeId follower, BarrierRequest request) throws CallFailed.Refused {
+        host.witnesses().checkNotOutdated(follower, request.getGeneration());
         raft.leadership().hurry(follower);
         Deadline deadline = Deadline.after(ROUND_TIMEOUT);
         return confirmedCommit(Map.of(follower, request.getTerm()), deadline)
                 .filter(commit -> raft.awaitCounts(commit, deadline))
-                .map(commit -> Barrier.newBuilder()
-                        .setTerm(commit.term())
+                .map(commit -> answer(commit.term())
                         .setIndex(commit.index())
                         .build())
                 .orElseThrow(() -> new CallFailed.Refused("this node cannot confirm that it leads " + group));
@@ -91,8 +98,7 @@ final class ReadBarrier {
                     .filter(last -> raft.awaitApplied(last.index(), deadline));
         }
         try {
-            var request = BarrierRequest.newBuilder().setGroup(group.value()).setTerm(raft.latestPossibleTerm());
-            Barrier barrier = host.transport().call(leader.get(), RPC, request.build(), deadline);
+            Barrier barrier = ask(leader.get(), RPC, deadline);
             var commit = new LogPosition(barrier.getTerm(), barrier.getIndex());
             return catchUp(leader.get(), commit, deadline.atMost(CATCH_UP_TIMEOUT))
                     ? Optional.of(commit)
@@ -155,8 +161,21 @@ final class ReadBarrier {
     }
 
     private long termOf(NodeId voter, Deadline deadline) throws CallFailed {
-        var request = BarrierRequest.newBuilder().setGroup(group.value()).build();
-        return host.transport().call(voter, TERM, request, deadline).getTerm();
+        return ask(voter, TERM, deadline).getTerm();
+    }
+
+    private Barrier ask(NodeId peer, Rpc<BarrierRequest, Barrier> rpc, Deadline deadline) throws CallFailed {
+        var request = BarrierRequest.newBuilder()
+                .setGroup(group.value())
+                .setTerm(raft.latestPossibleTerm())
+                .setGeneration(host.witnesses().generation());
+        Barrier answer = host.transport().call(peer, rpc, request.build(), deadline);
+        host.witnesses().checkNotOutdated(peer, answer.getGeneration());
+        return answer;
+    }
+
+    private Barrier.Builder answer(long term) {
+        return Barrier.newBuilder().setTerm(term).setGeneration(host.witnesses().generation());
     }
 
     private boolean isMajority(List<Set<NodeId>> electorates, long term, Map<NodeId, Long> termsSeen) {

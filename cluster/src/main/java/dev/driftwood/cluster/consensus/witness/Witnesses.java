@@ -9,6 +9,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.CallFailed.Refused;
 import dev.driftwood.cluster.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,8 +151,10 @@ public final class Witnesses implements AutoCloseable {
         return protocol.generation();
     }
 
-    public boolean isOutdated(NodeId peer, long generation) {
-        return protocol.service().isOutdated(peer, generation);
+    public void checkNotOutdated(NodeId peer, long generation) throws Refused {
+        if (protocol.service().isOutdated(peer, generation)) {
+            throw new Refused("another copy of the disk of " + peer + " has been started");
+        }
     }
 
     public List<NodeId> confirmed() {
