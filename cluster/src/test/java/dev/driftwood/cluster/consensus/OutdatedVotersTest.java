@@ -46,7 +46,10 @@ class OutdatedVotersTest {
             refuse(peer, TESTIFY);
 
             long ofTheCopy = original.groups().witnesses().generation() + 1;
-            original.call(peer, RECALL, RecallRequest.newBuilder().setGeneration(ofTheCopy).build());
+            original.call(
+                    peer,
+                    RECALL,
+                    RecallRequest.newBuilder().setGeneration(ofTheCopy).build());
 
             assertThat(isFresh(original)).isFalse();
             assertThat(isFresh(peer)).isFalse();

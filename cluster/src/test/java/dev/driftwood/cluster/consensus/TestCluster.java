@@ -290,7 +290,8 @@ final class TestCluster implements AutoCloseable {
             return life().transport;
         }
 
-        <Q extends MessageLite, R extends MessageLite> void call(Node peer, Rpc<Q, R> rpc, Q request) throws CallFailed {
+        <Q extends MessageLite, R extends MessageLite> void call(Node peer, Rpc<Q, R> rpc, Q request)
+                throws CallFailed {
             life().transport.call(peer.id(), rpc, request, Deadline.after(PATIENCE));
         }
 

@@ -8,7 +8,6 @@ import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Damaged;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;
-import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Pulse;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
@@ -36,7 +35,8 @@ public record PeerService(
         host.transport()
                 .serve(
                         ReadBarrier.TERM,
-                        (request, caller) -> replica(request.getGroup()).barrier().tellTerm(caller.node(), request));
+                        (request, caller) ->
+                                replica(request.getGroup()).barrier().tellTerm(caller.node(), request));
         host.transport().serve(LocalReplica.STATUS, (request, _) -> status(request));
         host.transport().serve(LocalReplica.WHO_LEADS, (request, _) -> status(request));
         host.transport()

@@ -80,9 +80,7 @@ final class ReadBarrier {
         Deadline deadline = Deadline.after(ROUND_TIMEOUT);
         return confirmedCommit(Map.of(follower, request.getTerm()), deadline)
                 .filter(commit -> raft.awaitCounts(commit, deadline))
-                .map(commit -> answer(commit.term())
-                        .setIndex(commit.index())
-                        .build())
+                .map(commit -> answer(commit.term()).setIndex(commit.index()).build())
                 .orElseThrow(() -> new CallFailed.Refused("this node cannot confirm that it leads " + group));
     }
 
