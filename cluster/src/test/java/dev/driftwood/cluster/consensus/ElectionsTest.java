@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import org.assertj.core.api.InstanceOfAssertFactories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -29,6 +30,28 @@ class ElectionsTest {
                     .isFalse();
 
             assertThat(cluster.node(0).append("later", Duration.ofSeconds(20))).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void electionsLeaveNoConfigurationsBehindInMemory() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            for (int election = 1; election <= 8; election++) {
+                NodeId successor = cluster.node(election % 2).id();
+                Replica old = cluster.node(1 - election % 2).replica().orElseThrow();
+                long term = old.term();
+                cluster.runUntil(() -> {
+                    var _ = old.isLeader() && Gates.handOver(old, successor);
+                    return old.term() > term || !old.isLeader();
+                });
+                cluster.node(2).append("item");
+            }
+
+            RaftServer.Division follower = Gates.serverOf(cluster.node(2).replica().orElseThrow());
+            await().atMost(TestCluster.PATIENCE).untilAsserted(() -> assertThat(follower)
+                    .extracting("state.configurationManager.configurations", InstanceOfAssertFactories.MAP)
+                    .hasSize(1));
         }
     }
 

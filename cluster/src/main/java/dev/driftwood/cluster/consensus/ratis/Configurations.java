@@ -1,5 +1,9 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import static dev.driftwood.cluster.consensus.ratis.Internals.read;
+import static dev.driftwood.cluster.consensus.ratis.Internals.field;
+import java.util.NavigableMap;
+import java.lang.reflect.Field;
 import static dev.driftwood.cluster.consensus.ratis.Internals.call;
 import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.method;
@@ -24,6 +28,8 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 record Configurations(RaftServer.Division division, State state) {
     private static final Method SERVER_STATE = method(inner("RaftServerImpl"), "getState");
     private static final Method ADD = method(inner("ServerState"), "setRaftConf", LogEntryProto.class);
+    private static final Field MANAGER = field(inner("ServerState"), "configurationManager");
+    private static final Field BY_INDEX = field(inner("ConfigurationManager"), "configurations");
 
     /** Makes Ratis go by those of these entries that are configurations and are in its log. */
     void restore(List<LogEntryProto> entries) {
@@ -64,6 +70,20 @@ record Configurations(RaftServer.Division division, State state) {
                         throw forgotten(later[i].getIndex(), latest);
                     }
                 }
+            }
+        }
+    }
+
+    /** Each election adds one, and Ratis keeps them all. No log is ever cut back beyond the one that has been applied. */
+    @SuppressWarnings("unchecked") // That is the field's type.
+    void dropOutdated() {
+        long applied = state.applied().getIndex();
+        Object manager = read(MANAGER, call(SERVER_STATE, division));
+        synchronized (manager) {
+            var byIndex = (NavigableMap<Long, ?>) read(BY_INDEX, manager);
+            Long inForce = byIndex.floorKey(applied);
+            if (inForce != null) {
+                byIndex.headMap(inForce).clear();
             }
         }
     }

@@ -121,6 +121,10 @@ public final class Raft implements AutoCloseable {
         return leadership;
     }
 
+    public void dropOutdatedConfigurations() {
+        configurations.dropOutdated();
+    }
+
     /** False once Ratis has closed itself, as it does when it finds that it is not a voter, or the disk has refused it a write. */
     public boolean isRunning() {
         return info.isAlive() && !applier.isOutOfRoom();

@@ -60,6 +60,7 @@ final class Compaction {
     }
 
     void runIfDue() throws NotApplied {
+        raft.dropOutdatedConfigurations();
         long entries = state.applied().getIndex() - flushes.getLast().index;
         long appliedBytes = raft.appliedBytes();
         boolean grown =
