@@ -10,8 +10,19 @@ A gateway starts the function before it asks home, so that the acceptance can sh
 
 ## Fix
 
-**None: it is open, and no fix was built.** Accepting first would add a commit to every call. It would also end the refusal of calls that need a dead shard, which only running them reveals.
-Doing so only after a node has died has the second drawback just when it matters. Neither stops a caller who takes a new id each time.
+**It is open. A fix was built, and was not kept.**
+
+A send that dies with its node leaves no trace but what was saved before it ran, and no gateway can tell a first send from a resend. So any bound needs a commit before *every* run of an id that a client can send again.
+Accepting first is such a commit, but would end the refusal of calls that need a dead shard or an overloaded disk, which only running them reveals.
+
+The attempt therefore gave home a command that notes an id's one early run, in a table of fixed size. A send that finds the note, or a record, is accepted first. A refusal removes the note with a second command.
+With it `DeadlyFunctionTest` passed. But:
+
+- The common call took two commands and not one: 80 for the 40 routed calls of `OneEntryTest`, and 160 for the plain ones.
+- Each refusal for a dead shard or an overloaded disk took two commands and not none, so refusing would add to the load that it is meant to shed. That was not measured.
+- `SimulationTest` failed. With seed 647 of `LONG_OUTAGE`, an invocation that had written ended as `timed_out` once its shards were back. Whether the new command caused that, or only changed the schedule, was not found out.
+
+That is worse than the bug, which needs a function that kills nodes, and whose caller could as well take a new id each time.
 
 ## Test
 
