@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus;
 
-import org.assertj.core.api.InstanceOfAssertFactories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.RaftServer;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,10 +48,12 @@ class ElectionsTest {
                 cluster.node(2).append("item");
             }
 
-            RaftServer.Division follower = Gates.serverOf(cluster.node(2).replica().orElseThrow());
-            await().atMost(TestCluster.PATIENCE).untilAsserted(() -> assertThat(follower)
-                    .extracting("state.configurationManager.configurations", InstanceOfAssertFactories.MAP)
-                    .hasSize(1));
+            RaftServer.Division follower =
+                    Gates.serverOf(cluster.node(2).replica().orElseThrow());
+            await().atMost(TestCluster.PATIENCE)
+                    .untilAsserted(() -> assertThat(follower)
+                            .extracting("state.configurationManager.configurations", InstanceOfAssertFactories.MAP)
+                            .hasSize(1));
         }
     }
 

@@ -1,17 +1,17 @@
 package dev.driftwood.cluster.consensus.ratis;
 
-import static dev.driftwood.cluster.consensus.ratis.Internals.read;
-import static dev.driftwood.cluster.consensus.ratis.Internals.field;
-import java.util.NavigableMap;
-import java.lang.reflect.Field;
 import static dev.driftwood.cluster.consensus.ratis.Internals.call;
+import static dev.driftwood.cluster.consensus.ratis.Internals.field;
 import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.method;
+import static dev.driftwood.cluster.consensus.ratis.Internals.read;
 
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.consensus.state.State;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
+import java.util.NavigableMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
