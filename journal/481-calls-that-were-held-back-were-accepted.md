@@ -13,7 +13,7 @@ A call was accepted about half a second after it arrived, even if its node knew 
 While a function's overlong turns, or its waits for memory, fill a node, only those of its calls that the cores can carry are accepted. Each other one tells its gateway to wait, and the
 gateway also looks at its own node. One that is still held back after 3 s is refused with 429. It has only read, so that is safe. Async sends of such a function start early too.
 
-A first try deferred only the turns in the queue of those held back. It left up to 33 timeouts, because other calls were not in that queue when their acceptance fell due.
+A first try deferred only the turns in the queue of those held back. It left up to 33 timeouts, probably because other calls were not in that queue when their acceptance fell due.
 
 **Still open:** async calls that arrive before any has run for long enough to show its cost, and calls whose writes are unexpectedly many. Both are accepted before anything shows. The first would need every async
 reply to wait for its function to run, and was not built.
