@@ -19,6 +19,10 @@ Only a node whose own disk is four times quicker than the limit takes such a lea
 
 `SlowDisksTest.aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards` and `aSlowLeaderThatCannotHandOverIsReplaced`.
 
+The campaign needs more than the four cores that we had. It ran there twice with versions of this fix, and kept ISOLATED, but judged only 79 calls and none. It broke FINISHED both times, and
+once ANSWER, EXPLICIT and PROGRESS, with a wait of 85 s. The old code broke the same four there, with 42 s. It was not run after the two faults above were mended. For two minutes at a third
+of its rate, 86 of 89 calls were on time before and 91 of 91 after, and both kept every promise.
+
 ## Cost
 
 Two elections for each lead of a node whose disk was slow for a moment. The forced one can leave the writes that were under way in doubt.

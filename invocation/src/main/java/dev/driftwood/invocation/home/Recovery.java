@@ -155,7 +155,6 @@ public final class Recovery {
             resetAges();
         }
         review(replica);
-        watches.values().forEach(Watch::seeNodeIsNotReady);
     }
 
     /** None of them is given up on while the command is under way. */

@@ -22,9 +22,6 @@ final class Watch {
     /** For the same reason such a silence of the home counts, but the age runs ahead of the log by at most this. */
     private static final long MAX_UNLOGGED_NANOS = Duration.ofSeconds(12).toNanos();
 
-    /** A node may lead a home and yet never become ready. */
-    private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(8).toNanos();
-
     static final Duration PROMISED_TIME = Duration.ofSeconds(30);
 
     private static final long RECENT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -56,7 +53,6 @@ final class Watch {
     private int intents = -1;
     private long intendedAt;
     private long handledAt;
-    private long extendedNanos;
     private @Nullable Outage ofHome;
     private @Nullable Outage ofShardToWrite;
 
@@ -121,15 +117,6 @@ final class Watch {
         Duration passed = timeUsed(false).plusNanos(ofHome == null ? uncountedNanos : 0);
         isOutlasted = isSilent && intents > 0 && (isOutlasted || passed.compareTo(PROMISED_TIME) >= 0);
         return isOutlasted;
-    }
-
-    /** After an outage in which this node restarted, little gets done until it is ready. So that time is part of the outage. */
-    void seeNodeIsNotReady() {
-        if (ofHome != null) {
-            long step = Math.min(seenAt - ofHome.endedAt(), MAX_EXTENSION_NANOS - extendedNanos);
-            extendedNanos += step;
-            ofHome = new Outage(ofHome.endedAt() + step, ofHome.loggedNanos() + step);
-        }
     }
 
     boolean hasSeenOutageOfHome() {

@@ -19,6 +19,7 @@ import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.wire.Blocked;
+import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
@@ -27,6 +28,7 @@ import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,11 +47,18 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private long index;
     private long now;
     private boolean isSilent;
+    private boolean isStarting;
+    private boolean isElecting;
+    private boolean isStarved;
+    private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
     private final ObjectCalls store = (ObjectCalls) Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {ObjectCalls.class},
-            (_, _, _) -> new WriteResult.Written(1, 0, ""));
+            (_, _, _) -> {
+ now += stepOfAnEnding.toNanos();
+ return new WriteResult.Written(1, 0, "");
+ });
     private final Recovery recovery = new Recovery(
             HOME,
             new Recovery.Surroundings(
@@ -85,6 +94,56 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
         assertThat(entry().hasSuspension()).isTrue();
     }
 
+    @Test
+    void theTimeUntilARestartedNodeIsReadyCounts() throws Exception {
+        restartAndElectAfter(Duration.ofSeconds(6));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    /** Five nodes that started together on four busy cores took this long from listening to their first leaders. */
+    @Test
+    @ExpectedToFail(issue = "After a restart on busy cores, outcomes can take over 30 s", with = "it has ended")
+    void soDoesTheTimeThatColdNodesTakeToElectALeader() throws Exception {
+        restartAndElectAfter(Duration.ofSeconds(13));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "On starved nodes, outcomes can take over 30 s", with = "the time to its outcome")
+    void itEndsInTimeOnNodesThatTakeEightSecondsForACommit() throws Exception {
+        isStarved = true;
+
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(8));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "the time to its outcome")
+    void itEndsInTimeOnDisksThatTakeFiveSecondsForACommit() throws Exception {
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(5));
+    }
+
+    private void assertThatItEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
+        acceptAndBlock();
+        stepOfAnEnding = each;
+        while (!entry().hasEnding()) {
+            reviewUntil(Duration.ofNanos(now + 1));
+        }
+
+        assertThat(Duration.ofNanos(now)).as("the time to its outcome").isLessThan(Watch.PROMISED_TIME);
+    }
+
+    /** It runs until the promised time is over, which began when the holders could hear each other. */
+    private void restartAndElectAfter(Duration time) throws HomeUnreachable, NotApplied {
+        acceptAndBlock();
+        isStarting = true;
+        isElecting = true;
+        reviewUntil(time);
+        isElecting = false;
+        reviewUntil(Watch.PROMISED_TIME);
+    }
+
     private void acceptAndBlock() throws HomeUnreachable {
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
         Request request = Request.newBuilder().setId("id").build();
@@ -100,7 +159,11 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private void reviewUntil(Duration time) throws NotApplied {
         for (; now < time.toNanos(); now += REVIEW_INTERVAL.toNanos()) {
             breaker.tick();
-            recovery.review(this);
+            if (isStarting) {
+ recovery.reviewWhileStarting(this);
+ } else {
+ recovery.review(this);
+ }
         }
     }
 
@@ -121,12 +184,17 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     @Override
     public boolean needsSlowDisk(ShardId shard) {
-        return shard.equals(WRITTEN);
+        return shard.equals(WRITTEN) && !isStarting;
+    }
+
+    @Override
+    public boolean isStarved(ShardId shard) {
+        return isStarved;
     }
 
     @Override
     public boolean answers(KeyHash key, Duration patience) {
-        return !isSilent || shardFor(key).equals(HOME);
+        return shardFor(key).equals(HOME) ? !isElecting : !isSilent;
     }
 
     @Override
@@ -155,6 +223,8 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     @Override
     public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
         index++;
+        Command parsed = Entries.parse(Command.parser(), command);
+        now += parsed.hasClose() || parsed.hasFail() ? stepOfAnEnding.toNanos() : 0;
         return new HomeMachine().apply(command, table, context());
     }
 
@@ -170,7 +240,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     @Override
     public boolean isLeader() {
-        return true;
+        return !isElecting;
     }
 
     @Override

@@ -75,16 +75,6 @@ class WatchTest {
     }
 
     @Test
-    void anOutageLastsUntilItsRestartedNodeIsReadyButNotForEver() {
-        pass(5, ofSeconds(5), true);
-        for (int logged = 6; logged <= 25; logged++) {
-            pass(1, ofSeconds(logged), false);
-            watch.seeNodeIsNotReady();
-        }
-        assertThat(watch.timeUsed(true)).isEqualTo(Watch.AGE_AFTER_OUTAGE.plusSeconds(20 - 8));
-    }
-
-    @Test
     void aReplicaThatWasOnlyCutOffGivesNoNewTime() {
         pass(7, ofSeconds(10), false);
         pass(1, ofSeconds(10), true);
