@@ -15,6 +15,9 @@ A node whose disk is slow (`SlowDiskDetector`) hands over its leads, as a swampe
 entry that is under way, and in one campaign took 5 s and failed. So after a second the followers hold an election, as they do when a leader's port is closed (`Succession`).
 Only a node whose own disk is four times quicker than the limit takes such a lead, so leads do not go round among disks that are all alike.
 
+Our first version had two faults, which a campaign on overloaded cores showed. A follower that was swamped did not stand, so a stalled leader stayed for 16 s. And a leader
+was deposed for 10 s after its disk had recovered.
+
 ## Test
 
 `SlowDisksTest.aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards` and `aSlowLeaderThatCannotHandOverIsReplaced`.

@@ -64,6 +64,7 @@ final class Peer {
     private volatile @Nullable Deadline swampedUntil;
     private volatile @Nullable Deadline starvedUntil;
     private volatile @Nullable Deadline slowDiskUntil;
+    private volatile boolean saidDiskIsSlow;
     private volatile @Nullable Backlog backlog;
     private volatile HeardDisk disk = new HeardDisk(DiskLoad.IDLE, System.nanoTime());
 
@@ -120,7 +121,10 @@ final class Peer {
                 ? Deadline.after(FlapDetector.HOLD_DOWN)
                 : reply.getSwamped() ? Deadline.after(SWAMPED_MEMORY) : null;
         starvedUntil = reply.getStarved() ? Deadline.after(STARVED_MEMORY) : null;
-        slowDiskUntil = reply.getSlowDisk() ? Deadline.after(STARVED_MEMORY) : null;
+        saidDiskIsSlow = reply.getSlowDisk();
+        if (reply.getSlowDisk()) {
+            slowDiskUntil = Deadline.after(STARVED_MEMORY);
+        }
         backlog = reply.hasBacklogMicros()
                 ? new Backlog(Duration.of(reply.getBacklogMicros(), ChronoUnit.MICROS), atNanos)
                 : null;
@@ -139,6 +143,10 @@ final class Peer {
 
     boolean isSwamped() {
         return isInFuture(swampedUntil) || isStarved();
+    }
+
+    boolean isDiskStillSlow() {
+        return saidDiskIsSlow && hasSlowDisk();
     }
 
     boolean hasSlowDisk() {

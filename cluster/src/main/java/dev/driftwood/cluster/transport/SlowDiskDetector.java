@@ -23,6 +23,9 @@ public final class SlowDiskDetector {
 
     private static final long RECENT_NANOS = Duration.ofSeconds(4).toNanos();
 
+    /** Until the sync after the next. */
+    private static final long VERDICT_NANOS = Duration.ofMillis(2500).toNanos();
+
     /** A disk that has been relieved of its duties looks well for that very reason. */
     private static final long CONVALESCENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -31,14 +34,14 @@ public final class SlowDiskDetector {
     private final LongSupplier nanoTime;
     private volatile boolean isSyncing;
     private volatile long beganAt;
-    private volatile long slowUntil;
+    private volatile long foundSlowAt;
     private volatile long lastSlowSyncAt;
     private volatile long lastSyncNanos;
 
     SlowDiskDetector(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
-        slowUntil = nanoTime.getAsLong();
-        lastSlowSyncAt = slowUntil - RECENT_NANOS;
+        foundSlowAt = nanoTime.getAsLong() - CONVALESCENCE_NANOS;
+        lastSlowSyncAt = foundSlowAt;
     }
 
     /** Runs that sync. Of several at once, only the latest counts before it has ended. */
@@ -55,23 +58,28 @@ public final class SlowDiskDetector {
 
     public boolean isSlow() {
         long now = nanoTime.getAsLong();
-        return (isSyncing && showsSlowness(beganAt, now)) || slowUntil - now > 0;
+        return (isSyncing && showsSlowness(beganAt, now)) || now - foundSlowAt < VERDICT_NANOS;
+    }
+
+    /** Whether it is slow or has lately been. That is reason enough to give it no lead, but not to take one away. */
+    public boolean hasBeenSlow() {
+        return isSlow() || wasConvalescentAt(nanoTime.getAsLong());
     }
 
     /** Whether it is so far from slow that a slow one's work would not make it so. */
     public boolean isBrisk() {
-        return !isSlow() && lastSyncNanos < BRISK_NANOS;
+        return !hasBeenSlow() && lastSyncNanos < BRISK_NANOS;
     }
 
     private void finish(long began, long now) {
         lastSyncNanos = now - began;
         if (showsSlowness(began, now)) {
-            if (slowUntil - began <= 0) {
+            if (!wasConvalescentAt(began)) {
                 log.warn(
                         "This node's disk took {} ms for a small sync, so it hands over its leads until it is well again",
                         Duration.ofNanos(lastSyncNanos).toMillis());
             }
-            slowUntil = now + CONVALESCENCE_NANOS;
+            foundSlowAt = now;
         }
         if (lastSyncNanos >= SLOW_NANOS) {
             lastSlowSyncAt = now;
@@ -79,8 +87,12 @@ public final class SlowDiskDetector {
         isSyncing = false;
     }
 
+    private boolean wasConvalescentAt(long time) {
+        return time - foundSlowAt < CONVALESCENCE_NANOS;
+    }
+
     private boolean showsSlowness(long began, long now) {
-        boolean isSecond = began - lastSlowSyncAt < RECENT_NANOS || slowUntil - began > 0;
+        boolean isSecond = began - lastSlowSyncAt < RECENT_NANOS || wasConvalescentAt(began);
         return now - began >= (isSecond ? SLOW_NANOS : STALLED_NANOS);
     }
 }

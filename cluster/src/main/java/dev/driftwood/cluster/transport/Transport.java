@@ -161,14 +161,19 @@ public final class Transport implements AutoCloseable {
                 : routeTo(node).map(peers::get).map(Peer::isStarved).orElse(false);
     }
 
+    /** Whether a peer's disk is slow by its very last word. */
+    public boolean isDiskStillSlow(NodeId peer) {
+        return routeTo(peer).map(peers::get).map(Peer::isDiskStillSlow).orElse(false);
+    }
+
     public SlowDiskDetector ownDisk() {
         return services.ownDisk();
     }
 
-    /** Whether the node's disk is {@linkplain SlowDiskDetector slow to sync}, by its own last word. */
+    /** Whether the node's disk is {@linkplain SlowDiskDetector slow to sync}, or has been in the last few seconds. */
     public boolean hasSlowDisk(NodeId node) {
         return node.equals(self())
-                ? ownDisk().isSlow()
+                ? ownDisk().hasBeenSlow()
                 : routeTo(node).map(peers::get).map(Peer::hasSlowDisk).orElse(false);
     }
 

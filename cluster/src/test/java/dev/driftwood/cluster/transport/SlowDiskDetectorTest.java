@@ -23,12 +23,14 @@ class SlowDiskDetectorTest {
     @Test
     void twoThatAreCloseTogetherAreAndItTakesAWhileToBeWellAgain() {
         syncs(2, 300);
-        syncs(8, 2);
         assertThat(disk.isSlow()).isTrue();
+        syncs(8, 2);
+        assertThat(disk.isSlow()).isFalse();
+        assertThat(disk.hasBeenSlow()).isTrue();
 
         syncs(2, 2);
 
-        assertThat(disk.isSlow()).isFalse();
+        assertThat(disk.hasBeenSlow()).isFalse();
     }
 
     @Test

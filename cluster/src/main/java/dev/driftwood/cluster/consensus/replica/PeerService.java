@@ -100,7 +100,7 @@ public record PeerService(
         boolean sound = host.witnesses().isVouchedFor()
                 && !replica.isDamaged()
                 && replica.raft().hasCaughtUp();
-        boolean fit = sound && !host.shunsLeading();
+        boolean fit = sound && !host.isUnwell() && !host.transport().ownDisk().hasBeenSlow();
         Optional<NodeId> preferred =
                 host.maps().current().group(replica.group()).map(Group::preferredLeader);
         LogPosition end = replica.raft().end();

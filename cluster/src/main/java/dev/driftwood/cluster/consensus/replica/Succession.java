@@ -61,12 +61,12 @@ record Succession(ReplicaHost host, LocalReplica replica, NodeId leader, Cause c
         }
     }
 
-    /** Among the fit, ties are broken differently in each group, so that one node does not inherit them all. */
+    /** Among quick disks, ties are broken differently in each group, so that one node does not inherit them all. */
     private NodeId heir(Map<NodeId, Status> survivors) {
         Comparator<Map.Entry<NodeId, Status>> byLog = Comparator.comparing(each ->
                 new LogPosition(each.getValue().getLastTerm(), each.getValue().getLastIndex()));
         return survivors.entrySet().stream()
-                .max(byLog.thenComparing(each -> each.getValue().getFitToLead())
+                .max(byLog.thenComparing(each -> !host.liveness().hasSlowDisk(each.getKey()))
                         .thenComparingLong(each -> new SplittableRandom(
                                         each.getKey().disk() + replica.group().value())
                                 .nextLong()))

@@ -244,13 +244,14 @@ public final class Upkeep implements AutoCloseable {
 
     private void replaceSlowLeaders() {
         var stillSlow = new HashMap<GroupId, Deadline>();
-        boolean isFit = !host.shunsLeading() && host.transport().ownDisk().isBrisk();
+        // Even a swamped node leads better than a slow disk.
+        boolean isFit = !host.cannotLead() && host.transport().ownDisk().isBrisk();
         for (LocalReplica replica : replicas.all()) {
-            Optional<NodeId> leader = replica.leader().filter(_ -> isFit).filter(host.liveness()::hasSlowDisk);
+            Optional<NodeId> leader = replica.leader().filter(host.transport()::isDiskStillSlow);
             if (leader.isPresent()) {
                 Deadline due = handOversDue.getOrDefault(replica.group(), Deadline.after(TIME_TO_HAND_OVER));
                 stillSlow.put(replica.group(), due);
-                if (due.hasPassed()) {
+                if (isFit && due.hasPassed()) {
                     errand(
                             replica.group(),
                             new Succession(host, replica, leader.get(), Succession.Cause.SLOW_DISK)::run);
