@@ -1,10 +1,14 @@
 package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +58,35 @@ class ElectionsTest {
                     .untilAsserted(() -> assertThat(follower)
                             .extracting("state.configurationManager.configurations", InstanceOfAssertFactories.MAP)
                             .hasSize(1));
+        }
+    }
+
+    /** A drain moves every lead of a node. The votes stand still here, as they do for a while on cold or crowded nodes. */
+    @Test
+    @ExpectedToFail(issue = "Calls can be late while a shard's lead moves", with = "confirmed within a second")
+    void aWriteIsOnTimeWhileTheLeadMovesToASuccessorWhoseElectionIsSlow() throws Exception {
+        var mayVote = new CompletableFuture<Void>();
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("saved");
+            for (int i = 0; i < 3; i++) {
+                cluster.node(i).tap(Raft.MESSAGE, (request, caller, node) -> {
+                    if (request.getKind() == Envelope.Kind.VOTE) {
+                        mayVote.get();
+                    }
+                    return node.handle(request, caller);
+                });
+            }
+            try {
+                cluster.want(cluster.node(1), cluster.node(0), cluster.node(2));
+                cluster.runUntil(() -> !cluster.node(0).leads());
+
+                assertThatCode(() -> cluster.node(2).append("meanwhile", Duration.ofSeconds(1)))
+                        .as("it is confirmed within a second")
+                        .doesNotThrowAnyException();
+            } finally {
+                mayVote.complete(null);
+            }
         }
     }
 
