@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
-import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.testing.ExpectedToFail;

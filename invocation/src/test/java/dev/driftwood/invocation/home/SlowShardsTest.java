@@ -52,13 +52,11 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
-    private final ObjectCalls store = (ObjectCalls) Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {ObjectCalls.class},
-            (_, _, _) -> {
- now += stepOfAnEnding.toNanos();
- return new WriteResult.Written(1, 0, "");
- });
+    private final ObjectCalls store = (ObjectCalls)
+            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> {
+                now += stepOfAnEnding.toNanos();
+                return new WriteResult.Written(1, 0, "");
+            });
     private final Recovery recovery = new Recovery(
             HOME,
             new Recovery.Surroundings(
@@ -119,7 +117,9 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     }
 
     @Test
-    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "the time to its outcome")
+    @ExpectedToFail(
+            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
+            with = "the time to its outcome")
     void itEndsInTimeOnDisksThatTakeFiveSecondsForACommit() throws Exception {
         assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(5));
     }
@@ -160,10 +160,10 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
         for (; now < time.toNanos(); now += REVIEW_INTERVAL.toNanos()) {
             breaker.tick();
             if (isStarting) {
- recovery.reviewWhileStarting(this);
- } else {
- recovery.review(this);
- }
+                recovery.reviewWhileStarting(this);
+            } else {
+                recovery.review(this);
+            }
         }
     }
 
