@@ -20,7 +20,7 @@ was deposed for 10 s after its disk had recovered.
 
 ## Test
 
-`SlowDisksTest.aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards` and `aSlowLeaderThatCannotHandOverIsReplaced`.
+`SlowDisksTest.aNodeHandsOverItsLeadWhileItsDiskIsSlowAndTakesItBackAfterwards` and `aSlowLeaderThatCannotHandOverIsReplaced`. Each fails without its part.
 
 The campaign needs more than the four cores that we had. It ran there twice with versions of this fix, and kept ISOLATED, but judged only 79 calls and none. It broke FINISHED both times, and
 once ANSWER, EXPLICIT and PROGRESS, with a wait of 85 s. The old code broke the same four there, with 42 s. It was not run after the two faults above were mended. For two minutes at a third

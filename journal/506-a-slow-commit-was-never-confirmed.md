@@ -15,7 +15,7 @@ If the group has no majority without a slow disk or a starved node, `Router` wai
 
 ## Test
 
-`SlowDisksTest.aCommandThatSlowDisksTakeSecondsToCommitIsConfirmedAndNotLeftInDoubt`.
+`SlowDisksTest.aCommandThatSlowDisksTakeSecondsToCommitIsConfirmedAndNotLeftInDoubt` fails without the fix.
 
 ## Cost
 

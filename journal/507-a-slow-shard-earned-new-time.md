@@ -16,7 +16,7 @@ a slow disk is given up on after 18 s, and not 22.
 
 ## Test
 
-`SlowShardsTest.theSilenceOfAShardWithSlowDisksEarnsNoNewTime`. The same mixed load then had a longest wait of 27.1 s.
+`SlowShardsTest.theSilenceOfAShardWithSlowDisksEarnsNoNewTime` fails without the fix. The same mixed load then had a longest wait of 27.1 s.
 
 ## Cost
 

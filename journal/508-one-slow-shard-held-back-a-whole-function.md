@@ -15,7 +15,7 @@ slow shard. But a flow of a few calls a second has one commit in that time. If t
 
 ## Test
 
-`AdmissionControllerTest.aFewSlowCommitsOfAQuietFlowDoNotHoldBackItsCallsToOtherShards`.
+`AdmissionControllerTest.aFewSlowCommitsOfAQuietFlowDoNotHoldBackItsCallsToOtherShards` fails without the fix.
 
 ## Cost
 

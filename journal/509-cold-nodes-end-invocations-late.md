@@ -28,7 +28,7 @@ The campaigns of churn, seeds 6013 and 6014, were not run again.
 
 ## Test
 
-`SlowShardsTest.theTimeUntilARestartedNodeIsReadyCounts`. It replaces a case of `WatchTest` that pinned the 8 s. `soDoesTheTimeThatColdNodesTakeToElectALeader` is expected to fail.
+`SlowShardsTest.theTimeUntilARestartedNodeIsReadyCounts` fails without the fix. It replaces a case of `WatchTest` that pinned the 8 s. `soDoesTheTimeThatColdNodesTakeToElectALeader` is expected to fail.
 
 ## Cost
 

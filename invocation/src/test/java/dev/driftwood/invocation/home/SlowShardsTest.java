@@ -94,7 +94,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     @Test
     void theTimeUntilARestartedNodeIsReadyCounts() throws Exception {
-        restartAndElectAfter(Duration.ofSeconds(6));
+        restartAndElectAfter(Duration.ofSeconds(10));
 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
     }
