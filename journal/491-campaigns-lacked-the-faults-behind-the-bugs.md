@@ -26,7 +26,16 @@ Tests that had been eased:
 
 ## Test
 
-`RaceChecksTest` shows each new check a history that breaks it. `RaceCampaignTest` runs three of the faults under the races.
+`RaceChecksTest` shows each new check a history that breaks it. `RaceCampaignTest` runs three of the faults under the races. ALIKE has not yet been seen to fail on real folders.
+
+The eight faults were run twice with seed 10002 at 25 clients a second, on seven nodes that shared four cores of a busy host. Neither run lost data or gave a wrong answer, and both broke promises of time:
+
+| Run | ANSWER | FINISHED | Succeeded with a majority |
+|---|---|---|---|
+| Before slow disks were mended | 19, all under two slow disks, to 39 s | 21 | 99.77% |
+| After | Kept, with 29.9 s at most | 27 | 98.89% |
+
+Those that we looked at followed a restart of the whole cluster, when its cold nodes accepted calls that wrote and then ran out of time. Many had waited for a lock, where each try lists every shard twice. That is open.
 
 ## Cost
 
