@@ -304,6 +304,41 @@ static void copy_a_stale_read_of_a_task(void) {
 
 static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
 
+static void copy_beside_a_new_folder(void) { put("/b/out", read_stale_under("/b/folder")); }
+
+static void append_beside_a_new_folder(void) {
+  const char *text = read_stale_under("/b/folder");
+  CHECK(write(open("/b/out", O_WRONLY | O_CREAT | O_APPEND), text, 3) == 3);
+}
+
+static void edit_beside_a_new_folder(void) {
+  const char *text = read_stale_under("/b/folder");
+  CHECK(write(open("/b/out", O_WRONLY | O_CREAT), text, 3) == 3);
+}
+
+static void copy_through_a_temporary(bool is_saved_first) {
+  char text[20];
+  int file = open("/b/data", O_RDONLY), temporary = open("/b/out.Xq3k9Z", O_WRONLY | O_CREAT | O_EXCL);
+  if (is_saved_first) CHECK(fsync(temporary) == 0);
+  let_another_write();
+  int length = read(file, text, sizeof text);
+  CHECK(write(temporary, text, length) == length && close(temporary) == 0 && rename("/b/out.Xq3k9Z", "/b/out") == 0);
+}
+
+static void copy_through_a_temporary_file(void) { copy_through_a_temporary(false); }
+static void copy_through_a_saved_temporary_file(void) { copy_through_a_temporary(true); }
+
+static void copy_under_a_folder_that_is_removed(void) {
+  put("/b/out", read_stale_under("/b/busy"));
+  CHECK(rmdir("/b/busy") == 0);
+}
+
+static void copy_a_stale_read_after_removing_a_folder(void) {
+  const char *text = read_stale_under("/b/busy");
+  CHECK(rmdir("/b/busy") == 0);
+  put("/b/out", text);
+}
+
 static void only_read_under_a_lock(void) {
   CHECK(strcmp(read_stale_under("/b/lock"), "old") == 0 && rmdir("/b/lock") == 0);
 }
@@ -553,6 +588,9 @@ int main(int argc, char **argv) {
                CASE(copy_a_stale_read_after_unlocking), CASE(copy_a_stale_read_through_the_sdk),
                CASE(copy_a_stale_read_to_a_new_file), CASE(copy_a_stale_read_by_renaming_the_lock),
                CASE(copy_a_stale_read_of_a_task), CASE(fill_a_new_folder), CASE(only_read_under_a_lock),
+               CASE(copy_beside_a_new_folder), CASE(append_beside_a_new_folder), CASE(edit_beside_a_new_folder),
+               CASE(copy_through_a_temporary_file), CASE(copy_through_a_saved_temporary_file),
+               CASE(copy_under_a_folder_that_is_removed), CASE(copy_a_stale_read_after_removing_a_folder),
                CASE(fail_after_removing_anothers_folder), CASE(fail_after_failing_to_remove_a_folder),
                CASE(fail_after_renaming_a_temporary_file), CASE(fail_after_releasing_the_lock_of_a_write),
                CASE(fail_while_writing_a_new_file), CASE(claim_by_unlinking), CASE(replace_under_anothers_folder),

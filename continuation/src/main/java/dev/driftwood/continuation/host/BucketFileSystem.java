@@ -115,9 +115,9 @@ final class BucketFileSystem implements FileSystem {
             // The C library's remove() goes on to rmdir only after this error, so it is worth a listing.
             throw new Errno.Raised(isFolder(name) ? Errno.IS_DIRECTORY : Errno.NO_ENTRY);
         }
-        environment.locks.release(name);
         unlinkFilesAt(name, object == null ? null : object.ifPermitted());
         keepParentOf(name);
+        environment.locks.noteDeleted(name);
     }
 
     @Override
@@ -151,9 +151,9 @@ final class BucketFileSystem implements FileSystem {
             Errno.require(!folder.exists(), Errno.BUSY);
             throw new Errno.Raised(stat(name).isPresent() ? Errno.NOT_DIRECTORY : Errno.NO_ENTRY);
         }
-        environment.locks.release(name + "/");
         emptiedFolders.remove(name);
         keepParentOf(name);
+        environment.locks.noteDeleted(name + "/");
     }
 
     /** A file that is in the store already is copied, and then deleted. Programs do that for a folder themselves. */

@@ -145,6 +145,10 @@ final class Inode {
         return change == Change.EDITED;
     }
 
+    boolean isEditOfAnObject() {
+        return isEdited() && Objects.requireNonNull(pin).version() > 0;
+    }
+
     boolean isAppending() {
         return change == Change.APPENDED;
     }
@@ -304,9 +308,9 @@ final class Inode {
     }
 
     /** The effect that saves it. Building it copies the draft. It is unseen if nothing will be pinned to its result. */
-    Effect.Mutation mutation(boolean isUnseen) {
+    Effect.Mutation mutation(boolean isUnseen, boolean mayOnlyCreate) {
         ByteString bytes = draft.copy();
-        if (isExclusive || change == Change.CREATED) {
+        if (isExclusive || mayOnlyCreate || change == Change.CREATED) {
             return new Effect.Write(name, bytes, new Condition.IfAbsent());
         }
         return switch (change) {

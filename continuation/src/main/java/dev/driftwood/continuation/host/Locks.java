@@ -16,7 +16,7 @@ import java.util.SequencedMap;
  * <ol>
  *   <li><b>A lock exists before anything is read under it.</b> Taking one unpins the files that are open for writing, and
  *       {@link WriteBehind} creates it before they can be looked up again. The other files keep their versions, and
- *       {@link StaleReads} sees to it that nothing is saved after an outdated one has been read.
+ *       {@link StaleReads} sees to it that nothing is overwritten after an outdated one has been read.
  *   <li><b>A write is conditional on the version that was read,</b> if it changes the file in place or the file was read
  *       under a lock. See {@link ReadSet}. So a name that was wrongly taken for a lock loses nothing.
  *   <li><b>What was written under a lock is saved before the lock is released,</b> and nothing else is. Only an edit that is still
@@ -84,7 +84,7 @@ final class Locks {
             environment.reservation.takeOnHeap(HEAP_BYTES_OF_A_LOCK);
         }
         environment.reads.noteLockTaken(FileStatus.numberOf(key));
-        environment.staleReads.forgetChecked();
+        environment.staleReads.noteLockTaken(key);
         environment.descriptors.files().forEach(OpenFile::settlePosition);
         environment.inodes.stored().forEach(inode -> inode.noteLockTaken(environment.descriptors.mayWrite(inode)));
     }
@@ -109,6 +109,14 @@ final class Locks {
     void beforeDeleting(String key) {
         if (!holds(key)) {
             environment.staleReads.beforeChanging(key);
+        }
+    }
+
+    /** The key has been deleted. It may fail the run, so it comes last. */
+    void noteDeleted(String key) {
+        if (holds(key)) {
+            release(key);
+            environment.staleReads.noteLockRemoved();
         }
     }
 

@@ -224,8 +224,8 @@ final class SdkCalls {
         if (environment.effects.perform(delete) instanceof Answer.ConditionFailed) {
             return CONDITION_FAILED;
         }
-        environment.locks.release(delete.key());
         environment.namespace.buckets.unlinkFilesAt(delete.key(), null);
+        environment.locks.noteDeleted(delete.key());
         return DONE;
     }
 

@@ -7,16 +7,22 @@ import dev.driftwood.continuation.wire.StaleReadsState.Suspect;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
- * Keeps a run from saving anything once it has been shown an outdated version under a lock, be it only the size. On one machine
+ * Keeps a run from overwriting anything once it has been shown an outdated version under a lock, be it only the size. On one machine
  * that would have been current, so a correct program may have put it in any file, whatever else it has read since.
  *
  * <p>A version that was pinned before a lock and is read under it is a <em>suspect</em>. Suspects are looked up before the next
  * change to the store, and before the lock is released. The lock exists by then, so what is current stays so while it is held.
+ *
+ * <p>Most folders and exclusive files are no locks, and their programs are promised the version that they opened. So until a name shows
+ * itself to be a lock, by what it is called or by being removed, a run may still create files. That overwrites nobody's update.
+ * If it then removes the name, it fails, so it never reports success for what it has made of an outdated version under a lock.
  */
 final class StaleReads {
     private static final int HEAP_BYTES_OF_A_SUSPECT = 128;
+    private static final Pattern NAME_OF_A_LOCK = Pattern.compile("(?i)(lo?ck|mutex)[^/]*/?$");
 
     private final Environment environment;
 
@@ -26,9 +32,17 @@ final class StaleReads {
     /** Empty unless a suspect has turned out to be stale. */
     private String staleKey;
 
+    /** A name has shown itself to be a lock. */
+    private boolean isLocking;
+
+    /** A file has been saved since a suspect turned out to be stale. */
+    private boolean hasSaved;
+
     StaleReads(Environment environment, StaleReadsState state) {
         this.environment = environment;
         staleKey = state.getStaleKey();
+        isLocking = state.getLocking();
+        hasSaved = state.getSaved();
         state.getSuspectsList().forEach(this::put);
     }
 
@@ -36,6 +50,8 @@ final class StaleReads {
         return StaleReadsState.newBuilder()
                 .addAllSuspects(suspects.values())
                 .setStaleKey(staleKey)
+                .setLocking(isLocking)
+                .setSaved(hasSaved)
                 .build();
     }
 
@@ -50,13 +66,40 @@ final class StaleReads {
         put(Suspect.newBuilder().setKey(pin.key()).setVersion(pin.version()).build());
     }
 
-    /** What is saved in a lock goes with it. So a program that only fills the folder or file that it made is not checked. */
+    /** Before a deletion, or a write of the SDK's. */
     void beforeChanging(String key) {
-        if (!suspects.isEmpty() && !environment.locks.allContain(key)) {
-            check();
+        if (isStaleFor(key)) {
+            throw conflict();
         }
-        if (!staleKey.isEmpty()) {
-            throw WriteBehind.conflict(staleKey, "changed");
+    }
+
+    /** Before a file is saved. Returns whether that is allowed only if there is no such object yet. */
+    boolean mayOnlyCreate(Inode file) {
+        if (!isStaleFor(file.name)) {
+            return false;
+        }
+        boolean isOwn = environment.locks.holds(file.name) && file.isEdited();
+        if (isLocking || file.name.equals(staleKey) || (file.isEditOfAnObject() && !isOwn)) {
+            throw conflict();
+        }
+        hasSaved = true;
+        return !isOwn;
+    }
+
+    Interruption.Failure conflict() {
+        return WriteBehind.conflict(staleKey, "changed");
+    }
+
+    void noteLockTaken(String key) {
+        isLocking |= NAME_OF_A_LOCK.matcher(key).find();
+        forgetChecked();
+    }
+
+    /** It has been deleted, and not just renamed as a temporary file would be. */
+    void noteLockRemoved() {
+        isLocking |= !staleKey.isEmpty();
+        if (hasSaved) {
+            throw conflict();
         }
     }
 
@@ -86,6 +129,14 @@ final class StaleReads {
     /** The lock that was taken last has only now been created, so another may have held it since they were checked. */
     void noteLockCreated() {
         suspects.replaceAll((_, suspect) -> suspect.toBuilder().clearChecked().build());
+    }
+
+    /** What is saved in a lock goes with it. So a program that only fills the folder or file that it made is not checked. */
+    private boolean isStaleFor(String key) {
+        if (!suspects.isEmpty() && !environment.locks.allContain(key)) {
+            check();
+        }
+        return !staleKey.isEmpty();
     }
 
     private void put(Suspect suspect) {

@@ -175,10 +175,12 @@ final class WriteBehind {
         boolean isUnseen = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
-        environment.staleReads.beforeChanging(inode.name);
-        Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen));
+        boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(inode);
+        Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen, mayOnlyCreate));
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
-            throw conflict(inode.name, inode.isExclusive ? "created" : "changed");
+            throw mayOnlyCreate
+                    ? environment.staleReads.conflict()
+                    : conflict(inode.name, inode.isExclusive ? "created" : "changed");
         }
         cancel(inode);
         if (inode.isExclusive) {

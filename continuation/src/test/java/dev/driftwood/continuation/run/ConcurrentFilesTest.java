@@ -205,6 +205,7 @@ class ConcurrentFilesTest {
             strings = {
                 "copy_a_stale_read",
                 "copy_a_stale_read_after_unlocking",
+                "copy_a_stale_read_after_removing_a_folder",
                 "copy_a_stale_read_through_the_sdk",
                 "copy_a_stale_read_to_a_new_file",
                 "copy_a_stale_read_by_renaming_the_lock",
@@ -219,6 +220,39 @@ class ConcurrentFilesTest {
                 .isInstanceOfSatisfying(
                         Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
         assertThat(objects.get("b/out")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "copy_beside_a_new_folder",
+                "append_beside_a_new_folder",
+                "edit_beside_a_new_folder",
+                "copy_through_a_temporary_file",
+                "copy_through_a_saved_temporary_file"
+            })
+    void aProgramWithoutALockSavesTheVersionThatItOpenedButOverwritesNothingWithIt(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+        assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/out")).isEqualTo("old");
+
+        objects = new LocalObjects();
+        objects.put("b/data", "old".getBytes(UTF_8));
+        objects.put("b/out", "newer".getBytes(UTF_8));
+        assertThat(besideAnotherWriter(name))
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
+        assertThat(textOf("b/out")).isEqualTo("newer");
+    }
+
+    @Test
+    void aFolderThatIsRemovedWasALockWhateverItIsCalled() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("copy_under_a_folder_that_is_removed"))
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo(Failed.CONFLICT));
+        assertThat(objects.get("b/busy/")).isEmpty();
     }
 
     /**
