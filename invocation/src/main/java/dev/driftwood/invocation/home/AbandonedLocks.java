@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the locks that home releases before an invocation fails. SQLite locks the file {@code NAME} by making the folder
@@ -19,9 +21,12 @@ import java.util.regex.Pattern;
  *   <li>The invocation has saved nothing since it took it, but for other such locks and {@code NAME-journal}. What the lock
  *       protects is then as it was before.
  *   <li>{@code NAME} is a SQLite database, and is as it was or was last saved between two transactions. A file is saved in one
- *       write, so the database is then whole, whether or not SQLite later rolls back a journal that was left. With these locks
- *       it need not. So they stay if a transaction over several databases has saved some and has not committed.
+ *       write, so the database is then whole. SQLite need not roll a journal back under these locks, so they stay if a
+ *       transaction over several databases has saved some and has not committed.
  * </ul>
+ *
+ * <p>A whole database's journal is deleted before its lock. SQLite would write the next transaction's journal over it, and act on what
+ * is left of the old one when that transaction is rolled back.
  *
  * <p>No write of the function's can follow, since the invocation is closing. Only the version that the invocation made is deleted,
  * so never a later holder's lock. Any other lock stays, because it is the only sign that the data may be half written.
@@ -40,19 +45,28 @@ public final class AbandonedLocks {
         boolean isFileWhole = true;
         boolean guardsOtherWrites;
 
+        @Nullable
+        AppliedWrite journal;
+
         Lock(AppliedWrite write, boolean isSqlite) {
             this.write = write;
             this.file = write.getKey().substring(0, write.getKey().lastIndexOf('.'));
             this.isSqlite = isSqlite;
         }
 
-        void note(String key, boolean isWholeDatabase) {
-            if (key.equals(file)) {
-                isFileWhole = isWholeDatabase;
-                isSqlite |= isWholeDatabase;
-            } else if (!key.equals(file + "-journal")) {
+        void note(AppliedWrite later, Intent intent) {
+            if (later.getKey().equals(file)) {
+                isFileWhole = intent.getIsSqlite();
+                isSqlite |= isFileWhole;
+            } else if (later.getKey().equals(file + "-journal")) {
+                journal = intent.getDeletes() ? null : later;
+            } else {
                 guardsOtherWrites = true;
             }
+        }
+
+        Stream<AppliedWrite> toDelete() {
+            return isSqlite && journal != null ? Stream.of(journal, write) : Stream.of(write);
         }
     }
 
@@ -80,7 +94,7 @@ public final class AbandonedLocks {
             if (held.size() > MAX_LOCKS) {
                 held.clear();
             }
-            held.values().forEach(lock -> lock.note(key, intent.getIsSqlite()));
+            held.values().forEach(lock -> lock.note(write, intent));
             if (intent.getDeletes()) {
                 superJournals.remove(key);
             } else if (SUPER_JOURNAL.matcher(key).matches()) {
@@ -90,14 +104,14 @@ public final class AbandonedLocks {
         }
     }
 
-    /** The last that was taken, of those that have not been tried. */
+    /** What to delete next, of what has not been tried. The lock that was taken last goes first. */
     Optional<AppliedWrite> next(List<AppliedWrite> tried) {
         return held.size() > MAX_LOCKS
                 ? Optional.empty()
                 : held.reversed().values().stream()
                         .filter(lock -> lock.isFileWhole && !(lock.isSqlite ? isHalfCommitted : lock.guardsOtherWrites))
-                        .map(lock -> lock.write)
-                        .filter(lock -> !tried.contains(lock))
+                        .flatMap(Lock::toDelete)
+                        .filter(write -> !tried.contains(write))
                         .findFirst();
     }
 }

@@ -66,6 +66,21 @@ class AbandonedLocksTest {
         });
     }
 
+    /** Under these locks SQLite takes no notice of a journal that it finds, and writes its next one over it. */
+    @ParameterizedTest
+    @ValueSource(strings = {UPDATE, "attach '/b/b.db' as b; begin; update main.t set n = 1; update b.t set n = 1; commit"})
+    void theNextTransactionCanBeRolledBack(String sql) {
+        afterEachWrite(sql, where -> {
+            if (!isLocked("b/a.db")) {
+                byte[] before = objects.get("b/a.db").orElseThrow();
+                run("b/a.db", "pragma cache_size = 5; begin; update t set n = 7 where rowid < 100; rollback");
+                assertThat(run("b/a.db", CHECK)).as(where).isEqualTo("1|300\nok\n");
+                assertThat(objects.get("b/a.db")).as(where).contains(before);
+                assertThat(objects.get("b/b.db-journal")).as(where).isEmpty();
+            }
+        });
+    }
+
     @Test
     void soIsOneThatItWasCreating() {
         afterEachWrite(

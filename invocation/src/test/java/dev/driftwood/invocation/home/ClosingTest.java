@@ -191,6 +191,17 @@ class ClosingTest {
         assertThat(locked.deleted).containsExactly("box/db.lock/ if 2, step 3");
     }
 
+    @Test
+    void aDatabasesJournalIsDeletedOnceAndBeforeItsLock() throws Exception {
+        var locked = new Locked("box/a.sqlite.lock/", "box/a.sqlite-journal", "box/a.sqlite");
+
+        locked.giveUp();
+
+        assertThat(locked.deleted)
+                .containsExactly("box/a.sqlite-journal if 2, step 3", "box/a.sqlite.lock/ if 1, step 4");
+        assertThat(locked.listed()).endsWith("box/a.sqlite-journal 103", "box/a.sqlite.lock/ 104");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"box/folder/", "box/db.lock/ box/db.lock/", "box/db.lock/ box/db-journal box/db"})
     void aPlainFolderAndALockThatIsGoneOrGuardsUnfinishedWorkAreLeftAlone(String keys) throws Exception {
@@ -234,6 +245,7 @@ class ClosingTest {
                 var intent = Intent.newBuilder()
                         .setKey(keys[step])
                         .setPreviousWriteVersion(step)
+                        .setIsSqlite(keys[step].matches(".*\\.sqlite(\\.lock/)?"))
                         .setTakesLock(write.takesLock() && List.of(keys).indexOf(keys[step]) == step);
                 var _ = homes.intend(number, step, intent.build());
             }
