@@ -410,7 +410,8 @@ final class Ledger {
     }
 
     private Entry intendRelease(Entry entry, long lastWriteVersion, AppliedWrite lock, Ending ending) {
-        var release = Intent.newBuilder().setKey(lock.getKey()).setDeletes(true).setPreviousWriteVersion(lastWriteVersion);
+        var release =
+                Intent.newBuilder().setKey(lock.getKey()).setDeletes(true).setPreviousWriteVersion(lastWriteVersion);
         entries.putIntent(entry.getSequence(), entry.getIntents(), release.build());
         return entries.update(resumed(entry).toBuilder()
                 .clearBlocked()

@@ -68,7 +68,8 @@ class AbandonedLocksTest {
 
     /** Under these locks SQLite takes no notice of a journal that it finds, and writes its next one over it. */
     @ParameterizedTest
-    @ValueSource(strings = {UPDATE, "attach '/b/b.db' as b; begin; update main.t set n = 1; update b.t set n = 1; commit"})
+    @ValueSource(
+            strings = {UPDATE, "attach '/b/b.db' as b; begin; update main.t set n = 1; update b.t set n = 1; commit"})
     void theNextTransactionCanBeRolledBack(String sql) {
         afterEachWrite(sql, where -> {
             if (!isLocked("b/a.db")) {
