@@ -54,6 +54,17 @@ class LocalClusterTest {
         assertThatThrownBy(cluster::start).hasMessageContainingAll("s0 stopped", "NoSuchOption");
     }
 
+    /** Fault tests and campaigns look for these words. */
+    @Test
+    void aNodeThatRunsOutOfMemorySaysSoInItsLog() {
+        LocalCluster cluster = LAB.create(ClusterSpec.of(1, 0));
+        cluster.node("s0").setJvmOptions("-XX:MaxMetaspaceSize=6m");
+
+        assertThatThrownBy(cluster::start).hasMessageContaining("s0 stopped");
+
+        assertThat(cluster.node("s0").log()).contains("OutOfMemoryError");
+    }
+
     @Test
     void evenAPausedNodeEndsWhenTheJvmThatStartedItIsKilled(@TempDir Path dir) throws IOException {
         Process owner = new ProcessBuilder(Checkout.java(List.of(), Owner.class.getName(), dir.toString())
