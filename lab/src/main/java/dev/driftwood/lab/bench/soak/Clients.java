@@ -165,13 +165,15 @@ final class Clients {
 
     /** A deletion whose outcome was not told may have happened, and its repeat then finds nothing. */
     private static void remove(Supplier<Response> deletion) {
-        var tries = new AtomicInteger();
+        var isInDoubt = new AtomicBoolean();
         var isGone = new AtomicBoolean();
         try {
             patiently(() -> {
-                boolean isRepeat = tries.getAndIncrement() > 0;
+                // A try that gets no reply throws, and leaves the doubt.
+                boolean wasInDoubt = isInDoubt.getAndSet(true);
                 Response response = deletion.get();
-                isGone.set(isRepeat && response.status() == 404);
+                isInDoubt.set(wasInDoubt || response.status() == 504);
+                isGone.set(wasInDoubt && response.status() == 404);
                 return response;
             });
         } catch (LabException e) {
