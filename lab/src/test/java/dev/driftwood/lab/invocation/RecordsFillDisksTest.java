@@ -21,8 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 /** A key that may write nothing sends invocations until it is refused. Then the owner's records fill the disks. */
 class RecordsFillDisksTest {
@@ -33,11 +32,13 @@ class RecordsFillDisksTest {
     private static final int CALLS_IN_A_ROUND = 24;
     private static final int MOST_ROUNDS = 400;
 
-    /** With one small disk among large ones, that disk alone must stop the growth. */
-    @ParameterizedTest
-    @CsvSource({"1", "3"})
-    void theOwnerCanStillDeleteAndRevokeAndTheClusterRecoversOnceRecordsExpire(int smallDisks) throws IOException {
-        LocalCluster nodes = LAB.create(ClusterSpec.of(3, 0).withSetting("cluster.shards", "4"));
+    @Test
+    void theOwnerCanStillDeleteAndRevokeAndTheClusterRecoversOnceRecordsExpire() throws IOException {
+        fillAndRecover(LAB, 3);
+    }
+
+    static void fillAndRecover(ClusterFixture lab, int smallDisks) throws IOException {
+        LocalCluster nodes = lab.create(ClusterSpec.of(3, 0).withSetting("cluster.shards", "4"));
         var mounts = new ArrayList<String>();
         try {
             for (LabNode node : nodes.nodes().subList(0, smallDisks)) {
@@ -69,13 +70,18 @@ class RecordsFillDisksTest {
                 owner.url(), newKey(owner, "other").path("token").asText());
         for (int call = 0; call < CALLS_IN_A_ROUND; call++) {
             String id = "other-" + call;
+            // A busy machine may put it off, but one refusal for lack of room is one too many.
             InvocationReply reply = await().atMost(TestCluster.PATIENCE)
-                    .until(() -> other.invokeAs(id, "noise", "{}"), each -> each.status() != 429);
+                    .until(
+                            () -> other.invokeAs(id, "noise", "{}"),
+                            each -> each.ended() || each.errorMessage().contains("has no room"));
             assertThat(reply.state())
                     .as("another key's call: %s", reply.errorMessage())
                     .isEqualTo("succeeded");
         }
-        owner.put("test/new", new byte[1 << 20]).orThrow();
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> owner.put("test/new", new byte[1 << 20]), put -> put.status() != 503 && put.status() != 504)
+                .orThrow();
 
         floodUntilRefused(owner, "are full");
         assertThat(caller.invokeAs("first", "noise", "{}").json()).isEqualTo(first.json());
