@@ -11,6 +11,8 @@ import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.identity.NodeId;
 import java.lang.reflect.Field;
+import java.time.Duration;
+import dev.driftwood.cluster.Deadline;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,10 @@ final class Followers {
     private static final Field PREVIOUS_PEERS = field(inner("RaftConfigurationImpl"), "oldConf");
     private static final Field LISTENERS = field(inner("PeerConfiguration"), "listeners");
 
+    private static final Duration HEADROOM_LIFE = Duration.ofSeconds(1);
+    private static final Duration HEADROOM_PATIENCE = Duration.ofSeconds(1);
+    private static final Duration HEADROOM_POLL = Duration.ofMillis(2);
+
     private final ReplicaHost host;
     private final State state;
     private final Map<NodeId, Follower> followers = new ConcurrentHashMap<>();
@@ -38,8 +44,10 @@ final class Followers {
 
     private final Map<NodeId, Headroom> headrooms = new ConcurrentHashMap<>();
 
-    /** A pulse brings no news of a disk, so these get a heartbeat. */
-    private final Set<NodeId> toAskForHeadroom = ConcurrentHashMap.newKeySet();
+    private final Set<NodeId> askedForHeadroom = ConcurrentHashMap.newKeySet();
+
+    /** Guarded by the monitor of {@link #askedForHeadroom}. */
+    private Deadline nextAskingForHeadroom = Deadline.after(Duration.ZERO);
 
     /** The voter that the group does without while it saves CPU. The first to ask is it. */
     private final AtomicReference<@Nullable NodeId> spare = new AtomicReference<>();
@@ -55,7 +63,6 @@ final class Followers {
         followers.values().removeIf(follower -> !follower.isMember());
         disks.keySet().retainAll(followers.keySet());
         headrooms.keySet().retainAll(followers.keySet());
-        toAskForHeadroom.retainAll(followers.keySet());
         spare.set(null);
         NodeId node = RatisTerms.node(info.getId());
         var follower = Follower.of(division, leader, info, new Place(node, division));
@@ -75,7 +82,7 @@ final class Followers {
     void noteDisk(NodeId node, DiskLevel level, Headroom headroom) {
         var _ = level == DiskLevel.ROOMY ? disks.remove(node) : disks.put(node, level);
         headrooms.put(node, headroom);
-        toAskForHeadroom.remove(node);
+        askedForHeadroom.remove(node);
     }
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */
@@ -119,8 +126,35 @@ final class Followers {
         return roomy >= roster.majority();
     }
 
-    /** Whether {@link #mayGrow} would still hold if every replica on the voters' nodes grew by so much. */
+    /** Whether {@link #mayGrow} would still hold if every replica on the voters' nodes grew by so much. It may wait before it says no. */
     boolean hasHeadroomFor(long bytes) {
+        if (hadHeadroomFor(bytes)) {
+            return true;
+        }
+        askForHeadroom();
+        return hadHeadroomFor(bytes);
+    }
+
+    /** A pulse brings no news of a disk, so the last word of a follower at rest may be of any age. */
+    private void askForHeadroom() {
+        synchronized (askedForHeadroom) {
+            if (!nextAskingForHeadroom.hasPassed()) {
+                return;
+            }
+            followers.forEach((node, follower) -> {
+                if (follower.isVoter() && !isSilent(node)) {
+                    askedForHeadroom.add(node);
+                    follower.appender().triggerHeartbeat();
+                }
+            });
+            Deadline deadline = Deadline.after(HEADROOM_PATIENCE);
+            while (!askedForHeadroom.isEmpty() && deadline.pause(HEADROOM_POLL)) {}
+            askedForHeadroom.clear();
+            nextAskingForHeadroom = Deadline.after(HEADROOM_LIFE);
+        }
+    }
+
+    private boolean hadHeadroomFor(long bytes) {
         var roster = state.context().roster();
         int roomy = 0;
         boolean stopsOne = false;
@@ -129,11 +163,7 @@ final class Followers {
             stopsOne |= left != null && left.getBytesUntilCritical() < bytes && !isFull(voter) && !isSilent(voter);
             roomy += left == null || left.getBytesUntilLow() >= bytes ? 1 : 0;
         }
-        if (stopsOne || roomy < roster.majority()) {
-            toAskForHeadroom.addAll(followers.keySet());
-            return false;
-        }
-        return true;
+        return !stopsOne && roomy >= roster.majority();
     }
 
     private DiskLevel diskOf(NodeId node) {
@@ -146,7 +176,7 @@ final class Followers {
                 follower.cadence().hurry();
             } else if (follower.isDueSoon()) {
                 follower.rest(state.context().group())
-                        .filter(_ -> !disks.containsKey(node) && !toAskForHeadroom.contains(node))
+                        .filter(_ -> !disks.containsKey(node))
                         .ifPresentOrElse(
                                 rest -> pulses.add(node, rest, follower, isQuiet),
                                 follower.appender()::triggerHeartbeat);

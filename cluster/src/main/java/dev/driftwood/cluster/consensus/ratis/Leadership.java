@@ -115,7 +115,7 @@ public final class Leadership {
         return followers.mayGrow();
     }
 
-    /** Whether they would still have room if each replica on them grew by so much. */
+    /** Whether they would still have room if each replica on them grew by so much. It may wait before it says no. */
     public boolean hasHeadroomFor(long bytes) {
         return followers.hasHeadroomFor(bytes);
     }

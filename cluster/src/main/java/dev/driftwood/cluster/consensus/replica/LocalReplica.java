@@ -154,11 +154,13 @@ public final class LocalReplica implements Replica {
             return true;
         }
         Optional<ByteString> account = host.machines().get(command.getMachine()).accountOf(command.getBody());
-        return account.isEmpty()
-                || state.read(command.getMachine(), (view, _) -> view.get(account.get()))
-                        .map(bytes -> raft.leadership()
-                                .hasHeadroomFor(bytes.asReadOnlyByteBuffer().getLong()))
-                        .orElse(true);
+        if (account.isEmpty()) {
+            return true;
+        }
+        Optional<Long> counted = state.read(command.getMachine(), (view, _) -> view.get(account.get()))
+                .map(bytes -> bytes.asReadOnlyByteBuffer().getLong());
+        // Rows are counted before they are compressed, which can make them many times smaller.
+        return counted.isEmpty() || raft.leadership().hasHeadroomFor(Math.min(counted.get(), state.bytesOfRows()));
     }
 
     /** Commits a command, if this replica leads. */

@@ -288,6 +288,17 @@ public final class State implements AutoCloseable {
         }
     }
 
+    /** What its rows take in table files, and in memory until they are flushed. It is cheap enough for every command. */
+    public long bytesOfRows() throws NotApplied {
+        try (var _ = new Still()) {
+            // A flush between the two then counts its rows twice, and does not hide them.
+            return db.getLongProperty("rocksdb.size-all-mem-tables")
+                    + db.getLongProperty("rocksdb.live-sst-files-size");
+        } catch (RocksDBException e) {
+            throw new IllegalStateException("RocksDB lacks a property", e);
+        }
+    }
+
     /** The size of its table files. */
     public long bytesOnDisk() throws NotApplied {
         try (var _ = new Still()) {

@@ -9,6 +9,7 @@ import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -67,6 +68,17 @@ public final class Gates {
     /** The sets of voters that the replica would ask for votes. */
     public static List<Set<NodeId>> electorates(Replica replica) {
         return ((LocalReplica) replica).raft().electorates();
+    }
+
+    public static boolean hasHeadroomFor(Replica leader, long bytes) {
+        return ((LocalReplica) leader).raft().leadership().hasHeadroomFor(bytes);
+    }
+
+    /** Has its node measure its free space now, and not at the next turn of its upkeep. */
+    public static void lookAtDisk(Replica replica) throws ReflectiveOperationException {
+        Field host = LocalReplica.class.getDeclaredField("host");
+        host.setAccessible(true);
+        var _ = ((ReplicaHost) host.get(replica)).reserve().isFull();
     }
 
     public static Progress progress(Replica replica) {
