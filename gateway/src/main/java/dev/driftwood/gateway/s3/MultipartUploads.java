@@ -38,7 +38,7 @@ final class MultipartUploads {
 
     private static final long MIN_PART_BYTES = 5L << 20;
 
-    /** A part as it was named, and its version. */
+    /** A part as it was named, and its version, beside the text of its elements. */
     private static final int PART_MEMORY_BYTES = 600;
 
     private static final XmlRequest.Schema COMPLETION = new XmlRequest.Schema(
@@ -137,7 +137,11 @@ final class MultipartUploads {
                 }
                 parts.add(new NamedPart(number, etag, item));
             }
-            request.hold((long) PART_MEMORY_BYTES * parts.size());
+            long characters = parts.stream()
+                    .flatMap(part -> part.elements().values().stream())
+                    .mapToLong(String::length)
+                    .sum();
+            request.hold((long) PART_MEMORY_BYTES * parts.size() + Character.BYTES * characters);
             return parts;
         }
     }

@@ -63,11 +63,12 @@ final class PolicyDocument {
                 .filter(resource -> resource.startsWith(objects))
                 .map(resource -> resource.substring(objects.length()))
                 .toList();
+        boolean readsObjects = false;
         for (JsonNode action : oneOrMore(statement, "Action")) {
             boolean applies = keys.size() < resources.size();
             switch (action.asText().toLowerCase(Locale.ROOT)) {
                 case "s3:getobject" -> {
-                    access.addAllReadable(keys);
+                    readsObjects = true;
                     applies = !keys.isEmpty();
                 }
                 case "s3:listbucket" -> access.setIsListable(true);
@@ -77,6 +78,9 @@ final class PolicyDocument {
             if (!applies) {
                 throw malformed("The action " + action + " does not apply to any resource in its statement.");
             }
+        }
+        if (readsObjects) {
+            access.addAllReadable(keys);
         }
     }
 

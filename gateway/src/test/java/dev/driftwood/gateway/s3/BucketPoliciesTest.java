@@ -1,5 +1,7 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +18,7 @@ import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.CatalogState;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import dev.driftwood.gateway.http.RequestFailure;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Collections;
@@ -45,6 +48,16 @@ class BucketPoliciesTest {
                     isReachable = false;
                     return !policies.hasPolicy("absent");
                 });
+    }
+
+    @Test
+    void anActionThatIsRepeatedDoesNotRepeatItsResources() throws RequestFailure {
+        String policy = """
+                {"Statement": {"Effect": "Allow", "Principal": "*", "Action": [%s], "Resource": "arn:aws:s3:::box/*"}}
+                """.formatted(String.join(",", Collections.nCopies(500, "\"s3:GetObject\"")));
+
+        assertThat(PolicyDocument.parse("box", policy.getBytes(UTF_8)).getReadableList())
+                .containsExactly("*");
     }
 
     private final class EmptyCatalog implements GroupCalls {

@@ -86,6 +86,16 @@ class WaitingWritesTest {
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
     }
 
+    @Test
+    void aCompletionIsChargedForTheTextOfItsParts() throws IOException {
+        String body = "<CompleteMultipartUpload><Part><PartNumber>1%s</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                .formatted(" ".repeat(MIB), ETAG);
+
+        assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body))
+                .isEqualTo(200);
+        assertThat(heldDuringWrite).isGreaterThan(MIB);
+    }
+
     private int statusOf(String head, String body) throws IOException {
         try (var client = new RawClient(server.address())) {
             return client.head(head, "Content-Length: " + body.length())
