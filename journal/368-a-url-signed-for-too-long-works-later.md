@@ -28,3 +28,7 @@ What does hold is that no URL works at any moment that is more than the limit be
 ## Cost
 
 A Version 4 form whose `x-amz-date` is older than the limit, or is no time, is refused.
+
+## What was tried against it
+
+A second reader checked that the day in a form's `x-amz-date` is bound by its signature, and followed the proof for Version 2, by reading alone. Nothing was found.

@@ -20,3 +20,7 @@ refused because the strangers' part is full.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader followed shrinking, closing and eviction of one lease against one another, and found no way to give bytes back twice or to keep them. Storms of unread replies on a real node left it serving.

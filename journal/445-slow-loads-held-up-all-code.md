@@ -19,3 +19,7 @@ No load waits for a large buffer. If none is free it reads 64 KiB at a time (`Co
 ## Cost
 
 While two large loads are under way, others make more reads.
+
+## What was tried against it
+
+A second reader found no load that waits while it holds a large buffer, and no buffer that a failure keeps. Nothing was run.

@@ -24,3 +24,7 @@ Its case for the replies of one entry now repeats the accepted send, since anoth
 ## Cost
 
 A resend or a look-up of a large record takes one more query. The query and the reply have a new form.
+
+## What was tried against it
+
+A second reader followed a record that expires, grows or is replaced between the two questions, and a resend that its key's share refuses. Each gives the right record, or 503 or 504, and never a 404 or 409 that is untrue. Nothing was run.

@@ -20,3 +20,7 @@ free again, by the usual rules of eviction, before it starts another task. If ev
 ## Cost
 
 On a node whose budget is full, a task can be run again. After three such losses its attempt is.
+
+## What was tried against it
+
+A second reader found no visible effect of a second run, since tasks only read, and no deadlock, since a parent that waits for room is evicted like any other waiter. An attempt that loses one task's result three times does count among the five, although memory was the cause. No run has shown that.

@@ -27,3 +27,7 @@ disks, and the rest is as before. `LargeRecordsTest.aKeysRecordsAreCountedAgains
 
 A key's records can use only half of the free space, and less if they are all routed to one shard. Its call reads one more row at the leader, and writes one more. Records, renditions' orders and the messages
 between replicas have a new field.
+
+## What was tried against it
+
+A second reader found that [records that compress, and old news of a disk, refused honest work](540-a-keys-share-refused-work-on-disks-with-room.md). By reading, a count falls to nothing as records expire, in both halves of a split too, so a trigger that is held up goes on again.

@@ -19,3 +19,7 @@ The upkeep drops those before the last one that has been applied. No log is cut 
 ## Cost
 
 Two more of Ratis's private fields are reached.
+
+## What was tried against it
+
+A second reader went through each way in which Ratis removes a configuration. It refuses an append that begins at or below its commit index, and cuts only a tail that has not been applied, so the one that is kept stays. Nothing was found.

@@ -41,3 +41,7 @@ Nodes of this size use the serial collector, and larger ones G1. No run of a day
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader found that the soak excused a 404 after any repeat, even one that followed a 503. It now needs a try that got 504 or no reply. The soak was not run again.
