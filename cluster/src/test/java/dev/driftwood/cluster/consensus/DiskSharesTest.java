@@ -38,7 +38,9 @@ class DiskSharesTest {
 
         @Override
         public ByteString apply(ByteString command, Table state, Context context) {
-            state.put(ACCOUNT, ByteString.copyFrom(ByteBuffer.allocate(8).putLong(1L << 60).flip()));
+            state.put(
+                    ACCOUNT,
+                    ByteString.copyFrom(ByteBuffer.allocate(8).putLong(1L << 60).flip()));
             return command;
         }
 
@@ -56,7 +58,8 @@ class DiskSharesTest {
     @Test
     void aClientIsNotChargedForMoreThanTheWholeStateTakes() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
-            IntStream.range(0, 3).forEach(number -> cluster.node(number).groups().register(new Overcounter()));
+            IntStream.range(0, 3)
+                    .forEach(number -> cluster.node(number).groups().register(new Overcounter()));
             cluster.settle();
 
             for (String item : List.of("first", "second")) {
@@ -65,7 +68,11 @@ class DiskSharesTest {
                         .ignoreExceptionsInstanceOf(OutcomeUnknown.class)
                         .until(() -> cluster.node(0)
                                 .groups()
-                                .propose(TestCluster.SHARD, Overcounter.ID, command, Deadline.after(TestCluster.PATIENCE))
+                                .propose(
+                                        TestCluster.SHARD,
+                                        Overcounter.ID,
+                                        command,
+                                        Deadline.after(TestCluster.PATIENCE))
                                 .equals(command));
             }
         }

@@ -88,8 +88,9 @@ class WaitingWritesTest {
 
     @Test
     void aCompletionIsChargedForTheTextOfItsParts() throws IOException {
-        String body = "<CompleteMultipartUpload><Part><PartNumber>1%s</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
-                .formatted(" ".repeat(MIB), ETAG);
+        String body =
+                "<CompleteMultipartUpload><Part><PartNumber>1%s</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                        .formatted(" ".repeat(MIB), ETAG);
 
         assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body))
                 .isEqualTo(200);

@@ -20,8 +20,8 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A key that may write nothing sends invocations until it is refused. Then the owner's records fill the disks. */
 class RecordsFillDisksTest {
@@ -80,7 +80,9 @@ class RecordsFillDisksTest {
                     .isEqualTo("succeeded");
         }
         await().atMost(TestCluster.PATIENCE)
-                .until(() -> owner.put("test/new", new byte[1 << 20]), put -> put.status() != 503 && put.status() != 504)
+                .until(
+                        () -> owner.put("test/new", new byte[1 << 20]),
+                        put -> put.status() != 503 && put.status() != 504)
                 .orThrow();
 
         floodUntilRefused(owner, "are full");

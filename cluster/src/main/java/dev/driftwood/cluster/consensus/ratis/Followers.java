@@ -5,6 +5,7 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.inner;
 import static dev.driftwood.cluster.consensus.ratis.Internals.read;
 import static dev.driftwood.cluster.consensus.ratis.Internals.write;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
@@ -12,7 +13,6 @@ import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.identity.NodeId;
 import java.lang.reflect.Field;
 import java.time.Duration;
-import dev.driftwood.cluster.Deadline;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
