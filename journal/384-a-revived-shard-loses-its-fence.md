@@ -23,4 +23,4 @@ Each was seen to fail on the old code. The scripted log's revival now moves the 
 
 The first write to a bucket at a revived shard takes two more entries, and needs the catalog. There is a new command, `restore_fences`, and a new field in a shard's state and in its replies.
 
-A revival can still lose the delete of an object, as it can any write. That object is then back, even if its bucket has been deleted since.
+A revival can still lose the delete of an object, as it can any write. [Entry 520](520-a-revival-put-an-object-into-the-next-bucket.md) keeps it out of the next bucket of that name.

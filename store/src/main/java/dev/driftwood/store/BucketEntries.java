@@ -3,6 +3,7 @@ package dev.driftwood.store;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
+import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The buckets' entries in the {@link Catalog}. {@link Buckets} says how they may change. */
-record BucketEntries(Catalog catalog) {
+record BucketEntries(Catalog catalog) implements BucketIds {
     static final Section<BucketRecord> BUCKETS = new Section<>("buckets", BucketRecord.parser());
 
     private static final Logger log = LoggerFactory.getLogger(BucketEntries.class);
@@ -37,6 +38,19 @@ record BucketEntries(Catalog catalog) {
     Optional<Bucket> find(String bucket, Deadline deadline) {
         return unlessDeleted(catalog.get(BUCKETS, ObjectName.checkBucket(bucket), deadline), deadline)
                 .map(BucketEntries::describe);
+    }
+
+    @Override
+    public long leasedId(String bucket, Deadline deadline) {
+        return find(bucket, deadline).map(Bucket::id).orElse(0L);
+    }
+
+    @Override
+    public long settledId(String bucket, Deadline deadline) {
+        return catalog.change(deadline, transaction -> transaction.get(BUCKETS, bucket))
+                .filter(BucketEntries::isLive)
+                .map(entry -> entry.value().getId())
+                .orElse(0L);
     }
 
     /** It renews the lease if it can, and otherwise answers from what this node has seen. */

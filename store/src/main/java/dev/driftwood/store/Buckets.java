@@ -42,6 +42,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p><b>Why a revived shard lets no late write in.</b> It may have lost fences, so it takes no write to a bucket until it has been
  * given the revisions that the catalog had after the revival. A mark is published before its fence is set, so those are as high.
  *
+ * <p><b>Why it shows no object of a deleted bucket.</b> It may have lost deletes too, so each version has its bucket's id, and one from
+ * before the revival counts only while that bucket exists.
+ *
  * <p><b>Why a crash leaves it whole or gone.</b> One change of the entry decides. Until then the bucket exists with all of its
  * settings, and anybody may remove the mark, which a writer does after a short wait.
  *

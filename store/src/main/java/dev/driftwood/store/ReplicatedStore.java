@@ -82,9 +82,12 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         Shelf shelf = new Shelf(settings.folder(), settings.diskReserveBytes());
         Custody custody = new Custody(shelf);
         Puller puller = new Puller(transport, maps, liveness, meters);
-        shards = new Shards(groups, maps);
+        catalog = new Catalog(groups, meters);
+        var bucketIds = new BucketEntries(catalog);
+        shards = new Shards(groups, maps, bucketIds);
         upkeep = new Upkeep(
                 new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved),
+                bucketIds,
                 transport,
                 puller,
                 meters);
@@ -105,7 +108,6 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                 new HolderDisks(transport, maps, liveness),
                 upkeep,
                 Count.READ.in(meters, "from", "here"));
-        catalog = new Catalog(groups, meters);
         buckets = new Buckets(this, shards, catalog);
         writer = new Writer(
                 new Uploads(

@@ -4,6 +4,8 @@ import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -233,6 +235,79 @@ class BucketsTest extends StoreScenario {
         assertGone();
     }
 
+    @Test
+    void anObjectWhoseDeleteARevivalHasLostIsShownByNeitherItsDeletedBucketNorTheNext() {
+        var inAFolder = ObjectName.of(BUCKET, "folder/photo");
+        Runnable revival = deleteTheBucketBehindAReplicasBack(PHOTO, inAFolder);
+        revival.run();
+        assertThat(outsider.store().open(PHOTO, deadline())).isEmpty();
+        assertGone();
+
+        assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+
+        for (Node node : List.of(a, outsider)) {
+            assertThat(node.store().open(PHOTO, deadline())).isEmpty();
+            assertThat(node.store().list(new Listing.Request(BUCKET, "", "/", "", 10), deadline()))
+                    .isEqualTo(new Listing(List.of(), List.of(), Optional.empty()));
+        }
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+    }
+
+    @Test
+    void writesToANewBucketFindNoObjectThatALaterRevivalBringsBackFromTheOldOne() {
+        var log = ObjectName.of(BUCKET, "log");
+        Runnable revival = deleteTheBucketBehindAReplicasBack(PHOTO, log);
+        assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+        revival.run();
+
+        var line = ByteString.copyFromUtf8("line");
+        outsider.store().write(new Mutation.Append(log, line), deadline());
+        assertThat(c.read(log)).isEqualTo(line.toByteArray());
+        assertThat(outsider.store().write(new Mutation.Delete(PHOTO, new Condition.Present()), deadline()))
+                .isEqualTo(new WriteResult.ConditionFailed(false));
+        var once = new Mutation.Put(PHOTO, line, Metadata.NONE, new Condition.Absent());
+        assertThat(outsider.store().write(once, deadline())).isInstanceOf(WriteResult.Written.class);
+
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+        assertThat(objects().objects()).hasSize(2);
+    }
+
+    @Test
+    void objectsThatARevivalBringsBackIntoADeletedBucketAreCollectedAndNoOthers() {
+        assertThat(a.store().createBucket("kept", deadline())).isTrue();
+        var kept = ObjectName.of("kept", "photo");
+        List.of(kept, NAME).forEach(name -> a.store().write(textAt(name), deadline()));
+        ObjectName[] deleted = IntStream.range(0, 100)
+                .mapToObj(i -> ObjectName.of(BUCKET, "photo" + i))
+                .toArray(ObjectName[]::new);
+        deleteTheBucketBehindAReplicasBack(deleted).run();
+        assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+        outsider.store().write(textAt(deleted[0]), deadline());
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        a.store().start();
+
+        eventually().until(() -> Stream.of(deleted).skip(1).noneMatch(this::isInTheTable));
+        for (ObjectName name : List.of(kept, NAME, deleted[0])) {
+            assertThat(outsider.read(name)).isEqualTo(TEXT.toByteArray());
+        }
+    }
+
+    @Test
+    void aNodeThatHasSeenOnlyTheOldBucketHidesNoObjectOfTheNewOneAfterARevival() {
+        assertThat(outsider.store().bucketExists(BUCKET, deadline())).isTrue();
+        outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+        assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+        b.store().write(PUT, deadline());
+        assertThat(outsider.store().open(PHOTO, deadline())).isPresent();
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        assertThatThrownBy(() -> outsider.store().open(PHOTO, Deadline.after(Duration.ofSeconds(1))))
+                .isInstanceOf(StoreException.Unavailable.class);
+        assertThat(c.store().open(PHOTO, deadline())).isPresent();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void aWriteAtAnyStepOfADeletionEitherIsRefusedOrKeepsTheBucketWhole(int step) {
@@ -309,6 +384,23 @@ class BucketsTest extends StoreScenario {
         c.groups().intercept((to, _, _) -> failIf(to.equals(GroupId.MAP)));
         assertThat(c.store().bucketExists("second", deadline())).isTrue();
         assertThat(c.store().createBucket("second", deadline())).isFalse();
+    }
+
+    /** Returns what revives the shard from that replica, which still has the objects. */
+    private Runnable deleteTheBucketBehindAReplicasBack(ObjectName... objects) {
+        Stream.of(objects).forEach(name -> a.store().write(textAt(name), deadline()));
+        Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+        Stream.of(objects).forEach(name -> a.store().write(new Mutation.Delete(name, Condition.ALWAYS), deadline()));
+        assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
+        return revival;
+    }
+
+    private static Mutation textAt(ObjectName name) {
+        return new Mutation.Put(name, TEXT, Metadata.NONE, Condition.ALWAYS);
+    }
+
+    private boolean isInTheTable(ObjectName name) {
+        return !a.store().looksReplacedHere(name, Long.MAX_VALUE);
     }
 
     private void holdUpTheWriteWhile(Runnable interlude) {

@@ -2,6 +2,7 @@ package dev.driftwood.store.peer;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -52,13 +53,15 @@ public final class Shards {
 
     private final Groups groups;
     private final MapCache maps;
+    private final BucketIds buckets;
 
     /** All three are of one state. */
     public record Status(long clock, Roster roster, HashRange range) {}
 
-    public Shards(Groups groups, MapCache maps) {
+    public Shards(Groups groups, MapCache maps, BucketIds buckets) {
         this.groups = groups;
         this.maps = maps;
+        this.buckets = buckets;
     }
 
     /** By this node's map, which may not have heard of a split. Good for guesses and messages: calls go by the hash. */
@@ -116,18 +119,29 @@ public final class Shards {
     }
 
     public Located locate(KeyHash key, Locate locate, Deadline deadline) {
-        return query(key, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+        return locate(key, Answerer.QUICKEST, locate, deadline);
     }
 
     /** Each holder gets its share of these, so each counts for all of them. */
     public Located locateAtAnyHolder(KeyHash key, Locate locate, Deadline deadline) {
         int callers = locate.getCallers() * maps.current().holders(of(key)).size();
-        Query.Builder query = Query.newBuilder().setLocate(locate.toBuilder().setCallers(callers));
-        return query(key, Answerer.ANY_REPLICA, query, Located.parser(), deadline);
+        return locate(key, Answerer.ANY_REPLICA, locate.toBuilder().setCallers(callers).build(), deadline);
+    }
+
+    private Located locate(KeyHash key, Answerer by, Locate locate, Deadline deadline) {
+        Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
+        boolean isOrphan = located.getMayBeOrphan()
+                && located.getVersion().getBucketId() != buckets.leasedId(BucketIds.bucketOf(locate.getName()), deadline);
+        return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 
     public Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
-        return query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+        Scanned scanned = query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
+        if (!scanned.getNeedsBucketId()) {
+            return scanned;
+        }
+        long bucketId = buckets.leasedId(BucketIds.bucketOf(scan.getPrefix()), deadline);
+        return scan(key, scan.toBuilder().setBucketId(bucketId).build(), deadline);
     }
 
     /** Empty unless a version that is still kept reads from this file. */
@@ -188,7 +202,7 @@ public final class Shards {
             try {
                 return Optional.of(replica.read(
                         ObjectMachine.ID,
-                        (table, context) -> reader.apply(new ShardView(table, context.range()), context)));
+                        (table, context) -> reader.apply(new ShardView(table, context.range(), Era.of(context.index())), context)));
             } catch (NotApplied _) {
                 return Optional.empty();
             }

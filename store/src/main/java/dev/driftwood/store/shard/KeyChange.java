@@ -44,10 +44,14 @@ final class KeyChange {
     private final ShardState.Builder state;
     private final Write write;
     private final ByteString name;
+    private final Optional<Version> head;
+
+    /** The head, unless that is one of the {@link Orphans}. */
     private final Optional<Version> current;
+
     private final Optional<Version> tombstone;
 
-    /** The current version, or else what is left of the last: a number and times. */
+    /** The head, or else what is left of the last: a number and times. */
     private final Version previous;
 
     KeyChange(Table table, ShardState.Builder state, Write write, Era era) {
@@ -56,10 +60,12 @@ final class KeyChange {
         this.state = state;
         this.write = write;
         this.name = write.getNameBytes();
-        this.current = Rows.get(table, Keys.head(name), Version.parser());
+        this.head = Rows.get(table, Keys.head(name), Version.parser());
+        this.current = head.filter(
+                version -> write.getBucketId() == 0 || !Orphans.include(version, era, write.getBucketId()));
         this.tombstone =
-                current.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
-        this.previous = current.or(() -> tombstone).orElseGet(this::forgotten);
+                head.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
+        this.previous = head.or(() -> tombstone).orElseGet(this::forgotten);
     }
 
     /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
@@ -103,6 +109,7 @@ final class KeyChange {
         return publish(Version.newBuilder()
                 .setNumber(number)
                 .setChain(number)
+                .setBucketId(write.getBucketId())
                 .setSize(sizeOf(content))
                 .setEtag(content.getEtag())
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
@@ -141,7 +148,11 @@ final class KeyChange {
         if (tombstone.isPresent()) {
             table.delete(Keys.tombstone(name));
         }
-        return Math.max(previous.getNumber(), era.number() * VERSIONS_IN_AN_ERA) + 1;
+        return Math.max(previous.getNumber() + 1, firstNumberIn(era));
+    }
+
+    static long firstNumberIn(Era era) {
+        return era.number() * VERSIONS_IN_AN_ERA + 1;
     }
 
     private boolean join(Version last, Content content) {
@@ -195,7 +206,7 @@ final class KeyChange {
 
     /** Expiries are taken in order, so a chain goes only after every version that reads from it. */
     private void endChain() {
-        current.ifPresent(last -> {
+        head.ifPresent(last -> {
             keepForAWhile(last);
             expire(Expiry.newBuilder().setChain(last.getChain()));
         });

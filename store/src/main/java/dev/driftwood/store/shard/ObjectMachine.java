@@ -146,7 +146,7 @@ public final class ObjectMachine implements Machine {
     @Override
     public ByteString query(ByteString encoded, TableView table, Context context) {
         Query query = Rows.parse(encoded, Query.parser());
-        ShardView view = new ShardView(table, context.range());
+        ShardView view = new ShardView(table, context.range(), Era.of(context.index()));
         return switch (query.getKindCase()) {
             case LOCATE -> locate(query.getLocate(), view).toByteString();
             case SCAN -> view.scan(query.getScan()).toByteString();
@@ -173,7 +173,9 @@ public final class ObjectMachine implements Machine {
     }
 
     private Located locate(Locate locate, ShardView view) {
-        return view.locate(locate).toBuilder()
+        Located located = view.locate(locate);
+        return located.toBuilder()
+                .setMayBeOrphan(locate.getVersion() == 0 && view.mayBeOrphan(located.getVersion()))
                 .setLookUpsASecond(heat.noteServed(locate.getName(), locate.getCallers()))
                 .build();
     }

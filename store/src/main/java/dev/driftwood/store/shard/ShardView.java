@@ -1,5 +1,8 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.cluster.consensus.Era;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
@@ -30,12 +33,21 @@ public final class ShardView {
 
     private final TableView table;
     private final HashRange range;
+    private final Era era;
 
     /** @param serial rises in the order in which files were committed */
     public record Arrival(long serial, StoredFile file) {}
 
+    /**
+     * The current versions that may be {@link Orphans}, by name.
+     *
+     * @param lastSeen where to go on from, unless no name is left
+     */
+    public record Suspects(Map<String, Version> versions, Optional<ByteString> lastSeen) {}
+
     /** @param range the shard's own hashes. For a while after a split, the table has the other half's rows too */
-    public ShardView(TableView table, HashRange range) {
+    public ShardView(TableView table, HashRange range, Era era) {
+        this.era = era;
         this.table = table;
         this.range = range;
     }
@@ -54,6 +66,27 @@ public final class ShardView {
         Located.Builder located = Located.newBuilder();
         version.ifPresent(found -> located.setVersion(found).addAllExtents(extents(name, found, request.getOffset())));
         return located.build();
+    }
+
+    boolean mayBeOrphan(Version version) {
+        return Orphans.mayInclude(version, era);
+    }
+
+    /** Looks at so many of the names that follow. */
+    public Suspects suspectsAfter(ByteString after, int limit) {
+        var suspects = new HashMap<String, Version>();
+        int seen = 0;
+        for (var row : table.scan(Keys.head(after.concat(Keys.LOWEST)), TableView.endOf(Keys.HEADS))) {
+            ByteString name = row.key().substring(Keys.HEADS.size());
+            Version version = Rows.parse(row.value(), Version.parser());
+            if (mayBeOrphan(version) && range.contains(KeyHash.of(name.toByteArray()))) {
+                suspects.put(name.toStringUtf8(), version);
+            }
+            if (++seen == limit) {
+                return new Suspects(suspects, Optional.of(name));
+            }
+        }
+        return new Suspects(suspects, Optional.empty());
     }
 
     public static long endOf(Extent extent) {
@@ -138,6 +171,14 @@ public final class ShardView {
             if (!range.contains(KeyHash.of(name.toByteArray()))) {
                 continue;
             }
+            Version version = Rows.parse(row.value(), Version.parser());
+            if (!request.hasBucketId() && mayBeOrphan(version)) {
+                page.reply.clear().setNeedsBucketId(true);
+                return end;
+            }
+            if (Orphans.include(version, era, request.getBucketId())) {
+                continue;
+            }
             Optional<ByteString> common = commonPrefix(name, request);
             if (ORDER.compare(common.orElse(name), request.getAfterBytes()) > 0) {
                 if (page.isFull(request.getLimit())) {
@@ -146,7 +187,7 @@ public final class ShardView {
                 }
                 Scanned.Entry.Builder entry = Scanned.Entry.newBuilder().setName(common.orElse(name));
                 if (common.isEmpty()) {
-                    entry.setVersion(asListed(Rows.parse(row.value(), Version.parser())));
+                    entry.setVersion(asListed(version));
                 }
                 page.add(entry.build());
             }

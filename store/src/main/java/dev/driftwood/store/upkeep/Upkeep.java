@@ -1,5 +1,6 @@
 package dev.driftwood.store.upkeep;
 
+import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.identity.NodeId;
@@ -29,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the chores: three for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the chores: four for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class Upkeep implements Losses, AutoCloseable {
@@ -72,7 +73,7 @@ public final class Upkeep implements Losses, AutoCloseable {
         }
     }
 
-    public Upkeep(Node node, Transport transport, Puller puller, MeterRegistry meters) {
+    public Upkeep(Node node, BucketIds buckets, Transport transport, Puller puller, MeterRegistry meters) {
         var offers = new FileOffers(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new Fetcher(node, puller, meters);
@@ -89,7 +90,11 @@ public final class Upkeep implements Losses, AutoCloseable {
                 new Chore(
                         "store-sweep",
                         Clockwork.periodFor(node.settings()),
-                        unlessStarved(new Sweeper(node, offers, meters))));
+                        unlessStarved(new Sweeper(node, offers, meters))),
+                new Chore(
+                        "store-orphans",
+                        Clockwork.periodFor(node.settings()),
+                        unlessStarved(new OrphanCollector(node.shards(), buckets))));
         offers.serve();
     }
 

@@ -212,6 +212,7 @@ final class Commit implements AutoCloseable {
     private void show(Optional<Pass> latest, Write.Builder write) {
         pass = latest;
         pass.flatMap(Pass::admittedBy).ifPresentOrElse(write::setAdmittedBy, write::clearAdmittedBy);
+        write.setBucketId(pass.map(Pass::bucketId).orElse(0L));
         if (pass.isEmpty()) {
             write.setNoSuchBucket(true);
         }

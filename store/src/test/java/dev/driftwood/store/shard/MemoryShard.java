@@ -1,5 +1,6 @@
 package dev.driftwood.store.shard;
 
+import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.MemoryTable;
@@ -77,7 +78,7 @@ public final class MemoryShard {
     }
 
     public ShardView view() {
-        return new ShardView(table, range);
+        return new ShardView(table, range, new Era(0));
     }
 
     public WriteResult put(String key, String text) {

@@ -1,0 +1,115 @@
+package dev.driftwood.store.upkeep;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Chore;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.GroupFailure;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.BucketIds;
+import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.shard.ShardView;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Precondition;
+import dev.driftwood.store.wire.Several;
+import dev.driftwood.store.wire.Ticket;
+import dev.driftwood.store.wire.Version;
+import dev.driftwood.store.wire.Write;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the objects that a revival has brought back into deleted buckets, where no client can find them. Each holder goes
+ * once through a shard that it finds in a new era.
+ *
+ * <p><b>Why it is safe.</b> A version is read before the catalog is, so its bucket had been created by then. If the catalog has
+ * no such bucket, that has been deleted, and no id is used again. The delete names the version, so it hits no later one.
+ */
+final class OrphanCollector implements Chore.Round {
+    private static final Logger log = LoggerFactory.getLogger(OrphanCollector.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final int BATCH = 64;
+
+    private final Shards shards;
+    private final BucketIds buckets;
+    private final Map<ShardId, Cursor> cursors = new HashMap<>();
+
+    /** @param after the last name that is done, or nothing once all are */
+    private record Cursor(Era era, Optional<ByteString> after) {
+        static final Cursor NEVER_REVIVED = new Cursor(new Era(0), Optional.empty());
+    }
+
+    private record Batch(ShardView.Suspects suspects, long clock) {}
+
+    OrphanCollector(Shards shards, BucketIds buckets) {
+        this.shards = shards;
+        this.buckets = buckets;
+    }
+
+    @Override
+    public void run() {
+        cursors.keySet().retainAll(shards.here());
+        for (ShardId shard : shards.here()) {
+            try {
+                collectIn(shard);
+            } catch (GroupFailure | StoreException failure) {
+                log.debug("The orphans of {} are left to the next round: {}", shard, failure.getMessage());
+            }
+        }
+    }
+
+    private void collectIn(ShardId shard) throws GroupFailure {
+        Era era = Era.of(shards.appliedHere(shard));
+        Cursor cursor = cursors.getOrDefault(shard, Cursor.NEVER_REVIVED);
+        if (cursor.era().number() < era.number()) {
+            cursor = new Cursor(era, Optional.of(ByteString.EMPTY));
+        }
+        while (cursor.after().isPresent() && !Thread.currentThread().isInterrupted()) {
+            ByteString after = cursor.after().get();
+            Optional<Batch> batch = shards.readHere(
+                    shard, (view, _) -> new Batch(view.suspectsAfter(after, BATCH), view.state().getClock()));
+            if (batch.isEmpty() || !deleteOrphans(shard, batch.get())) {
+                return;
+            }
+            cursor = new Cursor(cursor.era(), batch.get().suspects().lastSeen());
+            cursors.put(shard, cursor);
+        }
+    }
+
+    /** Returns whether none of them is left. */
+    private boolean deleteOrphans(ShardId shard, Batch batch) throws GroupFailure {
+        Deadline deadline = Deadline.after(PATIENCE);
+        var settledIds = new HashMap<String, Long>();
+        Several.Builder deletes = Several.newBuilder();
+        batch.suspects().versions().forEach((name, version) -> {
+            String bucket = BucketIds.bucketOf(name);
+            if (version.getBucketId() != buckets.leasedId(bucket, deadline)
+                    && version.getBucketId() != settledIds.computeIfAbsent(bucket, _ -> buckets.settledId(bucket, deadline))) {
+                deletes.addCommands(deletionOf(name, version, batch.clock()));
+            }
+        });
+        if (deletes.getCommandsCount() == 0) {
+            return true;
+        }
+        Applied applied = shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), deadline);
+        return applied.getEachList().stream().filter(Applied::hasResult).count() == deletes.getCommandsCount();
+    }
+
+    private static Command.Builder deletionOf(String name, Version version, long clock) {
+        return Command.newBuilder()
+                .setWrite(Write.newBuilder()
+                        .setName(name)
+                        .setTicket(Ticket.newBuilder()
+                                .setIssuedAt(clock)
+                                .setNonce(ThreadLocalRandom.current().nextLong()))
+                        .setDelete(true)
+                        .setPrecondition(Precondition.newBuilder().setVersionIs(version.getNumber())));
+    }
+}
