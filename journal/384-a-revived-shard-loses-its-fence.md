@@ -24,3 +24,7 @@ Each was seen to fail on the old code. The scripted log's revival now moves the 
 The first write to a bucket at a revived shard takes two more entries, and needs the catalog. There is a new command, `restore_fences`, and a new field in a shard's state and in its replies.
 
 A revival can still lose the delete of an object, as it can any write. [Entry 520](520-a-revival-put-an-object-into-the-next-bucket.md) keeps it out of the next bucket of that name.
+
+## What was tried against it
+
+A second reader checked that the half of a split inherits its parent's era, and that a repeated write is recalled before it is refused. Both hold. The lost delete above did show in the next bucket.
