@@ -2,7 +2,19 @@ package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
+import dev.driftwood.cluster.consensus.wire.Barrier;
+import dev.driftwood.cluster.consensus.wire.BarrierRequest;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import java.time.Duration;
+import java.util.function.Predicate;
+import dev.driftwood.cluster.identity.NodeId;
+import com.google.protobuf.MessageLite;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.map.GroupId;
@@ -13,6 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RevivalTest {
+    private static final Rpc<BarrierRequest, Barrier> TERM =
+            Rpc.of("raft.term", Lane.CONSENSUS, BarrierRequest.parser(), Barrier.parser());
+
+    /** A revival takes two terms, and a restart another. */
+    private static final int ELECTIONS_MISSED = 3;
+
     @TempDir
     Path folder;
 
@@ -45,6 +63,59 @@ class RevivalTest {
             cluster.settle();
             assertThat(leader.items()).containsExactly("kept", "later");
         }
+    }
+
+    /** The two that are given up were only cut off, and have had more elections than the survivor knows of. */
+    @Test
+    void theLastCopyConfirmsNoReadOfALeaderFromBeforeTheRevival() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(1);
+            List<Node> others = List.of(cluster.node(0), cluster.node(2));
+            cluster.node(0).save("kept");
+            cluster.runUntil(() -> survivor.localItems().contains("kept"));
+            survivor.stop();
+            for (int election = 0; election < ELECTIONS_MISSED; election++) {
+                cluster.node(0).stop();
+                cluster.node(0).start();
+                cluster.node(0).save("lost");
+            }
+            others.forEach(Node::stop);
+            survivor.start();
+            assertThat(revive(survivor, "n0", "n2")).containsExactly(TestCluster.SHARD);
+            survivor.save("later");
+            NodeId revived = survivor.id();
+            survivor.stop();
+            for (Node node : others) {
+                node.start();
+                refuse(node, Raft.MESSAGE, revived::equals);
+                refuse(node, TERM, _ -> true);
+            }
+            survivor.start();
+            // Without a new map, which would tell the others of the revival.
+            await().atMost(TestCluster.PATIENCE).until(() -> leads(survivor) && others.stream().anyMatch(RevivalTest::leads));
+
+            assertThat(others)
+                    .as("those that would answer without the later write")
+                    .noneMatch(node -> leads(node) && replicaOf(node).awaitFresh(Deadline.after(Duration.ofSeconds(2))));
+        }
+    }
+
+    private static boolean leads(Node node) {
+        return node.replica().filter(Replica::isLeader).isPresent();
+    }
+
+    private static LocalReplica replicaOf(Node node) {
+        return (LocalReplica) node.replica().orElseThrow();
+    }
+
+    private static <Q extends MessageLite, R extends MessageLite> void refuse(Node node, Rpc<Q, R> rpc, Predicate<NodeId> from) {
+        node.tap(rpc, (request, caller, real) -> {
+            if (from.test(caller.node())) {
+                throw new CallFailed.Refused("cut off");
+            }
+            return real.handle(request, caller);
+        });
     }
 
     private static List<GroupId> revive(Node node, String... gone) throws NotApplied {

@@ -76,9 +76,7 @@ final class Inbound {
 
     Envelope receive(NodeId sender, Envelope request) throws CallFailed, IOException {
         standing.receivedFrom(sender, request);
-        if (standing.isOutlived(request.getProgress().getLastIndex())) {
-            throw new Refused("the group has been revived without that replica");
-        }
+        standing.checkNotOutlived(request.getProgress().getLastIndex());
         var body = request.getBody().asReadOnlyByteBuffer();
         return standing.enclose(
                 request.getKind(),

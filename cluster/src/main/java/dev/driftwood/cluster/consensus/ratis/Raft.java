@@ -144,6 +144,11 @@ public final class Raft implements AutoCloseable {
         return Math.max(term(), standing.lastDoubtfulTerm());
     }
 
+    /** Refuses a peer whose log ends there, if that is from before the group was revived. */
+    public void checkNotOutlived(long lastIndex) throws CallFailed.Refused {
+        standing.checkNotOutlived(lastIndex);
+    }
+
     /** Whether others may be told that this entry is committed. See {@link SoleVoter}. */
     public boolean awaitCounts(LogPosition committed, Deadline deadline) {
         return !soleVoter.isAlone() || awaitApplied(committed.index(), deadline);

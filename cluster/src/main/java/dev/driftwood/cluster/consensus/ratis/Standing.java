@@ -87,6 +87,12 @@ final class Standing {
                 < Era.of(Math.max(reported, state.applied().getIndex())).number();
     }
 
+    void checkNotOutlived(long lastIndex) throws Refused {
+        if (isOutlived(lastIndex)) {
+            throw new Refused("the group has been revived without that replica");
+        }
+    }
+
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
         return Candidacy.guard(division, new Configurations(division, state), needsSlowDisk());

@@ -29,7 +29,8 @@ import java.util.Set;
  * before the arrival, and terms never fall. So it is enough that a majority is seen, after the arrival, in no later
  * term. The follower that asks is one of them, so in a group of three any read costs one round trip. {@link
  * RequestCoalescer} sees to it that a round serves only reads that arrived before it began. A voter's term says nothing
- * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it.
+ * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it. Nor does it after a revival,
+ * which takes the lead without a majority, so a revived replica tells it to no leader from before.
  */
 final class ReadBarrier {
     static final Rpc<BarrierRequest, Barrier> RPC =
@@ -70,6 +71,7 @@ final class ReadBarrier {
     /** Answers a leader. */
     Barrier tellTerm(NodeId leader, BarrierRequest request) throws CallFailed.Refused {
         host.witnesses().checkNotOutdated(leader, request.getGeneration());
+        raft.checkNotOutlived(request.getLastIndex());
         return answer(raft.latestPossibleTerm()).build();
     }
 
@@ -166,6 +168,7 @@ final class ReadBarrier {
         var request = BarrierRequest.newBuilder()
                 .setGroup(group.value())
                 .setTerm(raft.latestPossibleTerm())
+                .setLastIndex(raft.end().index())
                 .setGeneration(host.witnesses().generation());
         Barrier answer = host.transport().call(peer, rpc, request.build(), deadline);
         host.witnesses().checkNotOutdated(peer, answer.getGeneration());
