@@ -27,7 +27,16 @@ Only the leader answers such reads. A candidate looks at its disk before each re
 
 The new leader may have a write that it does not know to be committed, because the old one stopped just after it, or because it has restarted itself. Two histories then look alike to it and to the full voter.
 In one, the old leader synced the write and confirmed it, so it must be shown. In the other, the old leader never synced it, and can return and be elected by the full voter, so it must not be shown.
-Only something that the full voter saves can rule the second out. It could save, in place, a promise to vote for no shorter log. That was not built: it changes who can be elected, and would leave the write on one disk.
 
-Reads also wait if the full voter has the longer log, since only it can win, or if it restarts, since it opens no replica without room.
+No answer is safe until the full voter has stored that write. Hiding it is wrong in the first history. Showing it is wrong in the second, where it is on one disk: if that one disk is lost, a value that was read is gone.
+That holds whatever else the full voter saves. A promise to vote for no shorter log, which would fit in place, only adds that the two sound disks could then elect nobody.
+Nor can room be set aside for it, since a full voter is spared entries for as long as the others have room, and so may lack any amount.
+
+Reads also wait if the full voter has the longer log, since only it can win, or if it restarts, since it opens no replica without room. Passing its entries to the other voter would only lead to the case above,
+unless it knew them to be committed. Neither that nor a replica that opens without writing was built.
 `aMajorityServesReadsThoughOneOfItHasNoFreeByteAndTheLastWriteIsInDoubt` shows the first of these three, and is expected to fail. It would fail in another way if the read gave the older value.
+
+## What was tried against it
+
+A second reader looked for a stale read through the new path: a leader that is deposed or whose log is cut while it looks, a change of members, a restored disk, a sole voter, a state that has stopped applying.
+None gives one, by reading. The confirmation that it shares with every read did, [after a revival](521-a-revived-replica-confirmed-a-stale-read.md). A write could also still be [refused just after room was made](522-a-leader-refused-writes-by-old-news-of-disks.md).

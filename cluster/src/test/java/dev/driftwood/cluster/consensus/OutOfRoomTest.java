@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
+import dev.driftwood.cluster.consensus.state.Lineage;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -57,6 +60,25 @@ class OutOfRoomTest {
 
             assertThat(cluster.node(1).append("more")).isEqualTo(2);
             assertNothingIsLostByARestart(cluster, "saved", "more");
+        }
+    }
+
+    /** The followers' heartbeats say what they would have said just before room was made. */
+    @Test
+    void aLeaderRefusesNoWriteByWhatItHeardBeforeRoomWasMade() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            for (Node follower : List.of(cluster.node(1), cluster.node(2))) {
+                follower.tap(
+                        Raft.MESSAGE,
+                        (request, caller, real) -> real.handle(request, caller).toBuilder()
+                                .setDisk(DiskLevel.FULL)
+                                .build());
+            }
+            var leader = (LocalReplica) cluster.node(0).replica().orElseThrow();
+            cluster.node(0).append("more");
+            cluster.runUntil(() -> !leader.hasRoomFor(Lineage.NO_STEP));
+
+            assertThat(cluster.node(0).append("most")).isEqualTo(3);
         }
     }
 

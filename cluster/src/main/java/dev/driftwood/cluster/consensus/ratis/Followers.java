@@ -6,6 +6,7 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.read;
 import static dev.driftwood.cluster.consensus.ratis.Internals.write;
 
 import dev.driftwood.cluster.Deadline;
+import java.util.List;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
@@ -80,9 +81,19 @@ final class Followers {
     }
 
     void noteDisk(NodeId node, DiskLevel level, Headroom headroom) {
-        var _ = level == DiskLevel.ROOMY ? disks.remove(node) : disks.put(node, level);
+        var _ = noteLevel(node, level);
         headrooms.put(node, headroom);
         askedForHeadroom.remove(node);
+    }
+
+    /** Returns whether that is news. */
+    boolean noteLevel(NodeId node, DiskLevel level) {
+        return level == DiskLevel.ROOMY ? disks.remove(node) != null : disks.put(node, level) != level;
+    }
+
+    /** The peers that were short of room when they last said, and still answer. */
+    List<NodeId> shortOfRoom() {
+        return disks.keySet().stream().filter(node -> !isSilent(node)).toList();
     }
 
     /** A full disk is spared entries for as long as the group can do without it, but still hears heartbeats. */

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -108,6 +109,16 @@ public final class Leadership {
     /** Whether a majority has room on its disks, as far as a leader knows. */
     public boolean hasRoom() {
         return followers.hasRoom();
+    }
+
+    /** The peers whose disks were short of room at their last heartbeat. */
+    public List<NodeId> peersShortOfRoom() {
+        return followers.shortOfRoom();
+    }
+
+    /** Returns whether that is news. */
+    public boolean noteDisk(NodeId peer, DiskLevel level) {
+        return followers.noteLevel(peer, level);
     }
 
     /** Whether the voters' disks have room for new data, as far as a leader knows. */

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.transport.Poll;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -143,6 +145,20 @@ public final class LocalReplica implements Replica {
                 && (leadership.mayGrow()
                         || (command.getMachine() != Lineage.SPLIT_STEP
                                 && host.machines().get(command.getMachine()).mayUseDiskReserve(command.getBody())));
+    }
+
+    /** Asks the peers that were short of room how they stand now. Returns whether any has changed since its last heartbeat. */
+    public boolean learnsNewsOfDisks(Deadline deadline) {
+        var request = StatusRequest.newBuilder().setGroup(group().value()).build();
+        Map<NodeId, Status> answers = Poll.<NodeId, Status>of(
+                        raft.leadership().peersShortOfRoom(),
+                        peer -> host.transport().call(peer, STATUS, request, deadline))
+                .await(_ -> false, deadline);
+        boolean isNews = false;
+        for (var answer : answers.entrySet()) {
+            isNews |= raft.leadership().noteDisk(answer.getKey(), answer.getValue().getDisk());
+        }
+        return isNews;
     }
 
     /**

@@ -109,6 +109,7 @@ public record PeerService(
                 .setLastIndex(end.index())
                 .setTerm(replica.term())
                 .setLeader(replica.leader().map(NodeId::toString).orElse(""))
+                .setDisk(host.reserve().levelNow())
                 .setSound(sound)
                 .setFitToLead(fit)
                 .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())

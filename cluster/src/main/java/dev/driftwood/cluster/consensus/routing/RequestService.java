@@ -79,6 +79,11 @@ public record RequestService(ReplicaHost host, Replicas replicas) {
                     "the leader has no machine " + request.getCommand().getMachine());
         }
         if (!replica.hasRoomFor(request.getCommand())) {
+            // Half of the time is left for the refusal, which would otherwise reach its sender as a doubt.
+            if (replica.learnsNewsOfDisks(Deadline.after(deadline.remaining().dividedBy(2)))
+                    || replica.hasRoomFor(request.getCommand())) {
+                throw Refused.busy("the room on the disks of " + replica.group() + " has just changed");
+            }
             return Reply.newBuilder()
                     .setNoRoom("the disks of " + replica.group() + " are full")
                     .build();

@@ -80,10 +80,15 @@ public final class DiskReserve {
 
     /** The level at the last call of {@link #isFull}. */
     public DiskLevel level() {
-        if (full) {
-            return DiskLevel.FULL;
-        }
-        long usable = lastUsableBytes;
+        return full ? DiskLevel.FULL : levelWith(lastUsableBytes);
+    }
+
+    /** The level by a look at the disk. */
+    public DiskLevel levelNow() {
+        return isFull() ? DiskLevel.FULL : levelWith(usableBytes());
+    }
+
+    private DiskLevel levelWith(long usable) {
         return usable < criticalBytes ? DiskLevel.CRITICAL : usable < reserveBytes ? DiskLevel.LOW : DiskLevel.ROOMY;
     }
 
