@@ -15,7 +15,7 @@ A file is first found by a thread of the node, and so is a version that is not r
 A file that was found in the last ten seconds is opened directly. Cached copies are made, written and deleted by threads of the node too. One that takes over 3 s is done without, and so are all for the next 15 s.
 
 The other calls to the disk on a request's path were gone through, by reading. Pushes, seals, pulls and renditions reach a disk only in a call whose caller has a deadline. An upload's draft is read by its couriers and
-deleted in the background. Spilled continuations and the cache of prepared modules still use the disk on their own threads, and were not changed.
+deleted in the background. Spilled continuations were mended in [entry 523](523-a-spill-at-a-stalled-disk-had-no-deadline.md).
 
 ## Test
 
@@ -26,3 +26,7 @@ Each was seen to time out on the old code. A pipe stands in for the file that do
 
 A change of threads, and one more open, for the first read of a file in ten seconds. A change of threads for each look-up of a version that was not opened in the last 30 s, and for each chunk of a cached copy. None was measured.
 If the kernel forgets a file within those ten seconds, and the disk stalls just then, its opening still waits.
+
+## What was tried against it
+
+A second reader showed that spills did hang. Code that is loaded for the first time still passes through a temporary file without a deadline of its own, which was only read and not tested.

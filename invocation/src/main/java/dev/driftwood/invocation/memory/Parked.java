@@ -28,6 +28,9 @@ final class Parked implements Continuation {
     /** @param remainder pays for what stays in memory all the same */
     private record OnDisk(SpillFolder.Spill spill, Budget.Lease remainder) implements State {}
 
+    /** A stalled disk has it. */
+    private record Lost() implements State {}
+
     /** Resumed or closed. */
     private record Gone() implements State {}
 
@@ -72,7 +75,7 @@ final class Parked implements Continuation {
 
     /**
      * Gives its memory back, unless its owner is using it, its remainder cannot be paid for, or the disk has no room.
-     * It never waits for the owner.
+     * It never waits for the owner, and the owner waits for it no longer than it does for the disk.
      */
     boolean spill() {
         if (!lock.tryLock()) {
@@ -93,6 +96,11 @@ final class Parked implements Continuation {
         lodgings.remove(this);
         try {
             state = new OnDisk(lodgings.folder().write(rest), remainder);
+        } catch (SpillFolder.StalledWriteException e) {
+            remainder.close();
+            log.warn("A continuation is lost, and will be computed again: {}", e.getMessage());
+            state = new Lost();
+            return false;
         } catch (IOException e) {
             remainder.close();
             log.debug("A continuation stays in memory: {}", e.getMessage());
@@ -114,6 +122,7 @@ final class Parked implements Continuation {
                         ? copy.requireAt(pending).rest().resume(answer)
                         : restored;
             }
+            case Lost() -> Step.Abandoned.OUT_OF_BUDGET;
             case Gone() -> throw used();
         };
         return lodger.park(step, function);
@@ -175,7 +184,7 @@ final class Parked implements Continuation {
         switch (takeOut()) {
             case InMemory(var rest) -> rest.close();
             case OnDisk(var spill, var _) -> spill.close();
-            case Gone() -> {}
+            case Lost(), Gone() -> {}
         }
     }
 
@@ -200,6 +209,7 @@ final class Parked implements Continuation {
             return switch (state) {
                 case InMemory(var rest) -> inMemory.apply(rest);
                 case OnDisk(var spill, var _) -> onDisk.apply(spill);
+                case Lost() -> throw new IllegalStateException("a spilled continuation is lost");
                 case Gone() -> throw used();
             };
         } finally {

@@ -4,6 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.driftwood.cluster.Alarms;
+import dev.driftwood.cluster.Deadline;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.continuation.Continuation;
@@ -23,10 +31,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Continuations on disk, one encoded continuation to a file. They are soft state and carry their own checksum, so
  * nothing is synced, and a restart clears the folder. Files are mapped, because there is no memory for a buffer.
+ *
+ * <p>A wait for a stalled disk cannot be interrupted, so other threads do the waiting, and a caller gives up on them in time.
  */
 public final class SpillFolder {
     /** Spilling must never be what fills a disk. */
     private static final long KEPT_FREE_BYTES = 2L << 30;
+
+    /** After this an invocation had better be run again elsewhere. */
+    private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+    private static final Executor TRANSFERS = Executors.newFixedThreadPool(
+            16, Thread.ofPlatform().name("spill-", 0).daemon().factory());
+    private static final Executor DELETIONS = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("spill-deleter").daemon().factory());
 
     private static final Logger log = LoggerFactory.getLogger(SpillFolder.class);
 
@@ -34,11 +52,33 @@ public final class SpillFolder {
         T read(MemorySegment encoded) throws InvalidContinuationException;
     }
 
+    /** The disk stalled in the middle of a continuation. That cannot be used again, and is closed when the write ends. */
+    static final class StalledWriteException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        StalledWriteException() {
+            super("the disk stalled while it was being written");
+        }
+    }
+
+    private interface Transfer {
+        void run() throws IOException;
+    }
+
     private final Path folder;
+    private final Duration patience;
     private final Budget space;
     private final AtomicInteger count = new AtomicInteger();
 
+    /** Transfers that were given up on, and have yet to end. Nothing more is written meanwhile. */
+    private final AtomicInteger overdue = new AtomicInteger();
+
     public SpillFolder(Path folder, long maxBytes) throws IOException {
+        this(folder, maxBytes, PATIENCE);
+    }
+
+    SpillFolder(Path folder, long maxBytes, Duration patience) throws IOException {
+        this.patience = patience;
         this.folder = Files.createDirectories(folder);
         this.space = new Budget("spilled continuations", maxBytes);
         try (var leftovers = Files.list(folder)) {
@@ -50,20 +90,62 @@ public final class SpillFolder {
         return count.get();
     }
 
+    /** @throws IOException after which the continuation is as it was, unless it is a {@link StalledWriteException} */
     Spill write(Continuation rest) throws IOException {
-        int bytes = rest.encodedBytes();
-        if (FreeSpace.under(folder).roomAfter(bytes) < KEPT_FREE_BYTES) {
-            throw new IOException("the disk is nearly full");
+        if (overdue.get() > 0) {
+            throw new IOException("the disk has stalled");
         }
+        int bytes = rest.encodedBytes();
         var spill = new Spill(bytes, space.tryTake(bytes).orElseThrow(() -> new IOException("enough is spilled")));
-        try (var file = FileChannel.open(spill.path, CREATE_NEW, READ, WRITE);
-                var arena = Arena.ofConfined()) {
-            rest.encodeTo(file.map(MapMode.READ_WRITE, 0, bytes, arena));
+        // The writer sets it before it touches the continuation, and the caller when it gives up. The first has it.
+        var isClaimed = new AtomicBoolean();
+        CompletableFuture<Void> written = start(() -> spill.fill(rest, isClaimed));
+        try {
+            await(written);
             return spill;
-        } catch (IOException | InternalError e) {
-            // A disk's error on a mapped page reaches Java as an InternalError.
-            spill.close();
-            throw new IOException("cannot write " + spill.path, e);
+        } catch (IOException e) {
+            var _ = written.whenComplete((_, _) -> spill.close());
+            if (isClaimed.compareAndSet(false, true) || written.isDone()) {
+                throw e;
+            }
+            var _ = written.whenComplete((_, _) -> rest.close());
+            throw new StalledWriteException();
+        }
+    }
+
+    private static CompletableFuture<Void> start(Transfer transfer) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        transfer.run();
+                    } catch (IOException e) {
+                        throw new CompletionException(e);
+                    } catch (InternalError e) {
+                        // A disk's error on a mapped page reaches Java as an InternalError.
+                        throw new CompletionException(new IOException(e));
+                    }
+                },
+                TRANSFERS);
+    }
+
+    private void await(CompletableFuture<Void> transfer) throws IOException {
+        try {
+            var _ = Alarms.await(transfer, Deadline.after(patience));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        if (!transfer.isDone()) {
+            overdue.incrementAndGet();
+            var _ = transfer.whenComplete((_, _) -> overdue.decrementAndGet());
+            throw new IOException("the disk did not answer in time");
+        }
+        try {
+            transfer.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException failure) {
+                throw failure;
+            }
+            throw e;
         }
     }
 
@@ -82,7 +164,29 @@ public final class SpillFolder {
             return bytes;
         }
 
+        private void fill(Continuation rest, AtomicBoolean isClaimed) throws IOException {
+            if (FreeSpace.under(folder).roomAfter(bytes) < KEPT_FREE_BYTES) {
+                throw new IOException("the disk is nearly full");
+            }
+            try (var file = FileChannel.open(path, CREATE_NEW, READ, WRITE);
+                    var arena = Arena.ofConfined()) {
+                MemorySegment target = file.map(MapMode.READ_WRITE, 0, bytes, arena);
+                if (isClaimed.compareAndSet(false, true)) {
+                    rest.encodeTo(target);
+                }
+            }
+        }
+
+        /** Brings it into the page cache, so that its reader need not wait for the disk. */
+        private void load() throws IOException {
+            try (var file = FileChannel.open(path, READ);
+                    var arena = Arena.ofConfined()) {
+                file.map(MapMode.READ_ONLY, 0, bytes, arena).load();
+            }
+        }
+
         <T> T read(Reader<T> reader) throws IOException, InvalidContinuationException {
+            await(start(this::load));
             try (var file = FileChannel.open(path, READ);
                     var arena = Arena.ofConfined()) {
                 return reader.read(file.map(MapMode.READ_ONLY, 0, bytes, arena));
@@ -93,9 +197,11 @@ public final class SpillFolder {
 
         @Override
         public void close() {
-            delete(path);
-            lease.close();
             count.decrementAndGet();
+            DELETIONS.execute(() -> {
+                delete(path);
+                lease.close();
+            });
         }
     }
 

@@ -1,0 +1,26 @@
+# A spill at a stalled disk had no deadline
+
+## How it showed
+
+[Entry 417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) left it open, and tests showed it. Whoever spilled a continuation waited for the disk without end, and so did that continuation's owner,
+and whoever resumed one from a file that did not open.
+
+## Cause
+
+Spills were written, read and deleted on the threads that needed them, and a wait for a disk cannot be interrupted.
+
+## Fix
+
+Other threads do that, and are waited for for 6 s. If the file was not made by then, the continuation stays in memory. If the write stalled within it, or the file does not come back, it is computed again, as a damaged spill is.
+Nothing more is spilled while such a transfer is overdue.
+
+The cache of prepared modules was left alone. Only the lab's clusters have one, and only a deployment or a compilation uses it, never a call.
+
+## Test
+
+`StalledSpillsTest` has a write that does not end, and a pipe for the file that does not open. Both cases were seen to time out on the old code. It was not tried on a frozen file system.
+
+## Cost
+
+A change of threads for each spill, and one more mapping when it is read. Neither was measured. A continuation that a stalled write holds keeps its memory until the disk answers, though its budget is free by then.
+If the kernel drops a spill's pages between their loading and their use, and the disk stalls just then, that read still waits.
