@@ -51,3 +51,8 @@ is dropped and sent again after 5 s of waiting, and a repair waits for up to 30 
 
 A disk that falls from full speed to a crawl still has to write what it was given before. And a majority that needs a disk which syncs nothing at all cannot settle
 a write, so an invocation that has written there waits for it, as in any outage.
+
+## What was tried against it
+
+A second reader checked, by reading only, that every way through `SyncWindow` either ends with a sync of the whole file or throws before the file is renamed. Nor was a way found for leads to go round in a circle:
+they go only to a disk that has not been slow for 10 s, so one node can lose and regain them no more often than that.

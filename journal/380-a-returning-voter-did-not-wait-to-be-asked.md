@@ -26,3 +26,9 @@ On four real nodes, one block of each of 32 files that had just moved was damage
 - A returning node makes its offers after `store.keep_replaced`, where a note had the block fetched within seconds. Until then a read of that block fails. If it returns as a voter, the others
   fetch from it when they next read or scrub the file.
 - `file.offer` replaces `file.is-awaited`, the query `names` gives the file's size too, and `objects/unheard/` is gone. One silent voter no longer keeps the space from being freed.
+
+## What was tried against it
+
+A second reader went through splits, a former holder's return, overwrites, uploads under an old roster and two nodes that leave in turn, and found no way to delete a needed file there.
+But a voter could answer for a file that it had renamed and whose folder it had yet to sync, so that a power cut there would lose the block. It now says that it lacks a file while that is being sealed.
+`ShelfTest.aFileThatIsBeingSealedDoesNotYetReplaceAnotherNodesCopy` has the rule. The power cut itself was not staged.

@@ -19,3 +19,7 @@ The rebuilt file keeps those bytes and their checksum. It replaces the old one i
 ## Cost
 
 Such a file is read once more whenever it is rebuilt.
+
+## What was tried against it
+
+A second reader looked for a rebuilt file that replaces a better one, through a failed read or a seal at the same moment, and found none. That was by reading only.

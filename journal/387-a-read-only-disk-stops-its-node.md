@@ -24,3 +24,7 @@ and renaming with `ENOSPC`, each followed by a kill. Only `EIO` stopped the node
 ## Cost
 
 None. Any other failure of that write still stops the node.
+
+## What was tried against it
+
+A second reader checked, by reading only, that a refused write advances neither the register's slot nor the ledger's counter, so that nothing unsynced is announced. Nothing was found.

@@ -19,3 +19,7 @@ Repair tries every block of whatever is there, and [replaces no file that may ha
 ## Cost
 
 One failed open for each 256 KiB of a file that is fetched, in place of one look at its length.
+
+## What was tried against it
+
+A second reader followed copies that are short, long or absent through repair and through an offer, by reading only, and found no sound block that is dropped.

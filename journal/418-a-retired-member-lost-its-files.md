@@ -22,3 +22,7 @@ Before a node starts its store, it gives each object file a second name under an
 
 The first start after a retirement makes one link for each file, which was not measured. The space of a file that is collected afterwards is freed only with `retired/`: after a day, or sooner on a disk that is short of room,
 or by hand if a group has been revived. If the links cannot be made, as when `objects/` is another file system, the node logs that and goes on without them. A folder `retired/objects/` is new.
+
+## What was tried against it
+
+A second reader went through a crash at each step of the linking, by reading only. The draft is made again before the store starts, so none loses a file.

@@ -236,6 +236,15 @@ public final class Shelf {
         return unsoundBlocks(pathOf(file.getTicket()), file, offset, length);
     }
 
+    /** The same for a node that may delete its own copy on this word. A file that is being put in place is not durable yet. */
+    public BitSet blocksToAskFor(StoredFile file, long offset, long length) throws IOException {
+        BitSet unsound = unsoundBlocks(file, offset, length);
+        if (sealLockOf(file.getTicket()).isLocked()) {
+            throw new IOException("it may be in the middle of being sealed");
+        }
+        return unsound;
+    }
+
     private BitSet unsoundBlocks(Path path, StoredFile file, long offset, long length) throws IOException {
         try (var checked = new CheckedFile(path, file, prefetcher, prefetcher.disk()::backgroundSince)) {
             return checked.damagedBlocks(offset, length);
@@ -329,7 +338,7 @@ public final class Shelf {
         return drafts.resolve(UUID.randomUUID().toString());
     }
 
-    private ReentrantLock sealLockOf(Ticket ticket) {
+    ReentrantLock sealLockOf(Ticket ticket) {
         return sealLocks.get(Math.floorMod(ticket.getNonce(), SEAL_LOCKS));
     }
 

@@ -113,7 +113,7 @@ record FileOffers(Upkeep.Node node, Transport transport, Puller puller, BiConsum
 
     private BitSet unreadableBlocks(StoredFile file, long offset, int length) {
         try {
-            return node.shelf().unsoundBlocks(file, offset, length);
+            return node.shelf().blocksToAskFor(file, offset, length);
         } catch (IOException _) {
             return FileFormat.allBlocksOf(length);
         }

@@ -201,6 +201,19 @@ class ShelfTest {
         assertThat(folder.resolve("drafts")).isEmptyDirectory();
     }
 
+    /** Sealing holds the lock from before it renames the file until it has synced the folders. */
+    @Test
+    void aFileThatIsBeingSealedDoesNotYetReplaceAnotherNodesCopy() throws IOException {
+        StoredFile file = store(content(BLOCK_BYTES));
+        shelf.sealLockOf(TICKET).lock();
+        try {
+            assertThatThrownBy(() -> shelf.blocksToAskFor(file, 0, BLOCK_BYTES)).isInstanceOf(IOException.class);
+        } finally {
+            shelf.sealLockOf(TICKET).unlock();
+        }
+        assertThat(shelf.blocksToAskFor(file, 0, BLOCK_BYTES).isEmpty()).isTrue();
+    }
+
     private byte[] content(int size) {
         byte[] content = new byte[size];
         random.nextBytes(content);
