@@ -20,6 +20,7 @@ import dev.driftwood.continuation.local.LocalRunner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -59,7 +60,7 @@ class CombinationsTest {
 
     @BeforeEach
     void open(@TempDir Path folder) throws IOException {
-        lodgings = new Lodgings(budget, new SpillFolder(folder, 1 << 30), () -> () -> {});
+        lodgings = new Lodgings(budget, new SpillFolder(folder, 1 << 30, Duration.ofMinutes(5)), () -> () -> {});
     }
 
     @AfterEach

@@ -10,6 +10,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.invocation.Reserving;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class ParkedTest {
 
     @BeforeEach
     void open() throws IOException {
-        lodgings = new Lodgings(budget, new SpillFolder(folder, MIB), () -> () -> {});
+        lodgings = new Lodgings(budget, new SpillFolder(folder, MIB, Duration.ofMinutes(5)), () -> () -> {});
     }
 
     @AfterEach
