@@ -29,4 +29,4 @@ If the kernel forgets a file within those ten seconds, and the disk stalls just 
 
 ## What was tried against it
 
-A second reader showed that spills did hang. Code that is loaded for the first time still passes through a temporary file without a deadline of its own, which was only read and not tested.
+A second reader showed that spills did hang. So did [the loading of code](524-a-stalled-temporary-folder-failed-calls.md), which passes through a temporary file.

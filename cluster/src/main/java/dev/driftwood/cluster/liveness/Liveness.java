@@ -48,6 +48,11 @@ public final class Liveness {
         return transport.hasSlowDisk(node);
     }
 
+    /** Has this node give up its leads for a while, as it does for a slow sync. */
+    public void noteOwnDiskStalled() {
+        transport.ownDisk().noteStall();
+    }
+
     /** Whether a majority of these voters can be had only with the help of a slow disk. */
     public boolean needsSlowDisk(Collection<NodeId> voters) {
         return voters.stream().anyMatch(voter -> hasSlowDisk(voter) && !isSuspect(voter))

@@ -56,6 +56,11 @@ public final class SlowDiskDetector {
         }
     }
 
+    /** For a stall that the sync cannot show, as of another disk that this node needs. */
+    public void noteStall() {
+        foundSlowAt = nanoTime.getAsLong();
+    }
+
     public boolean isSlow() {
         long now = nanoTime.getAsLong();
         return (isSyncing && showsSlowness(beganAt, now)) || now - foundSlowAt < VERDICT_NANOS;

@@ -43,7 +43,7 @@ final class CodeStore implements CodeCollector.CodeObjects {
     private static final int MAX_FAILED_WRITES = 2;
     private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-    private final CodeDownloads downloads = new CodeDownloads(PATIENCE);
+    private final CodeDownloads downloads;
     private final ObjectStore store;
     private final MapCache maps;
     private final Liveness liveness;
@@ -55,6 +55,7 @@ final class CodeStore implements CodeCollector.CodeObjects {
         this.store = store;
         this.maps = maps;
         this.liveness = liveness;
+        this.downloads = new CodeDownloads(PATIENCE, MappedBytes::writtenBy, liveness::noteOwnDiskStalled);
     }
 
     /** In a cluster whose shards all have the same holders, a second copy would add nothing, and is not made. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.read.ObjectReader;
+import dev.driftwood.continuation.mapped.MappedBytes;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Random;
@@ -14,10 +16,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CodeDownloadsTest {
     private final byte[] code = new byte[(5 << 20) + 1];
-    private final CodeDownloads downloads = new CodeDownloads(Duration.ofMillis(100));
+    private final CodeDownloads downloads = new CodeDownloads(Duration.ofMillis(100), MappedBytes::writtenBy, () -> {});
     private final CompletableFuture<Void> linkReturns = new CompletableFuture<>();
 
     CodeDownloadsTest() {
@@ -43,6 +46,25 @@ class CodeDownloadsTest {
 
         assertThatThrownBy(() -> downloads.read(new Reader(() -> {}), code.length))
                 .isInstanceOf(StoreException.Unavailable.class);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aDownloadToAStalledDiskGivesUp() {
+        var stalled = new OutputStream() {
+            @Override
+            public void write(int value) {
+                linkReturns.join();
+            }
+        };
+        var reported = new CompletableFuture<Void>();
+        var toAStalledDisk = new CodeDownloads(
+                Duration.ofMinutes(1), content -> MappedBytes.writtenBy(_ -> content.writeTo(stalled)), () -> reported.complete(null));
+
+        assertThatThrownBy(() -> toAStalledDisk.read(new Reader(() -> {}), code.length))
+                .isInstanceOf(StoreException.Unavailable.class)
+                .hasMessageContaining("disk");
+        assertThat(reported).isDone();
     }
 
     private void stall(int count) throws InterruptedException {
