@@ -3,7 +3,6 @@ package dev.driftwood.store;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
-import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section;
@@ -13,6 +12,7 @@ import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.wire.BucketRecord;
 import java.time.Duration;
 import java.time.Instant;

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.driftwood.cluster.consensus.ratis.Raft;
-import dev.driftwood.cluster.consensus.replica.LocalReplica;
-import dev.driftwood.cluster.consensus.state.Lineage;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
+import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.testing.ExpectedToFail;

@@ -4,23 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.BarrierRequest;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
-import java.time.Duration;
-import java.util.function.Predicate;
-import dev.driftwood.cluster.identity.NodeId;
-import com.google.protobuf.MessageLite;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.TestCluster.Node;
-import dev.driftwood.cluster.map.GroupId;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,11 +93,13 @@ class RevivalTest {
             }
             survivor.start();
             // Without a new map, which would tell the others of the revival.
-            await().atMost(TestCluster.PATIENCE).until(() -> leads(survivor) && others.stream().anyMatch(RevivalTest::leads));
+            await().atMost(TestCluster.PATIENCE)
+                    .until(() -> leads(survivor) && others.stream().anyMatch(RevivalTest::leads));
 
             assertThat(others)
                     .as("those that would answer without the later write")
-                    .noneMatch(node -> leads(node) && replicaOf(node).awaitFresh(Deadline.after(Duration.ofSeconds(2))));
+                    .noneMatch(
+                            node -> leads(node) && replicaOf(node).awaitFresh(Deadline.after(Duration.ofSeconds(2))));
         }
     }
 
@@ -109,7 +111,8 @@ class RevivalTest {
         return (LocalReplica) node.replica().orElseThrow();
     }
 
-    private static <Q extends MessageLite, R extends MessageLite> void refuse(Node node, Rpc<Q, R> rpc, Predicate<NodeId> from) {
+    private static <Q extends MessageLite, R extends MessageLite> void refuse(
+            Node node, Rpc<Q, R> rpc, Predicate<NodeId> from) {
         node.tap(rpc, (request, caller, real) -> {
             if (from.test(caller.node())) {
                 throw new CallFailed.Refused("cut off");

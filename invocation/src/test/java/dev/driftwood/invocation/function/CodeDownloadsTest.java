@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.read.ObjectReader;
-import dev.driftwood.continuation.mapped.MappedBytes;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -59,7 +59,9 @@ class CodeDownloadsTest {
         };
         var reported = new CompletableFuture<Void>();
         var toAStalledDisk = new CodeDownloads(
-                Duration.ofMinutes(1), content -> MappedBytes.writtenBy(_ -> content.writeTo(stalled)), () -> reported.complete(null));
+                Duration.ofMinutes(1),
+                content -> MappedBytes.writtenBy(_ -> content.writeTo(stalled)),
+                () -> reported.complete(null));
 
         assertThatThrownBy(() -> toAStalledDisk.read(new Reader(() -> {}), code.length))
                 .isInstanceOf(StoreException.Unavailable.class)

@@ -82,7 +82,8 @@ class StalledSpillsTest {
             files = listed.toList();
         }
         Path pipe = folder.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
         for (Path file : files) {
             Files.deleteIfExists(file);
             Files.createLink(file, pipe);

@@ -2,13 +2,13 @@ package dev.driftwood.store.peer;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Answerer;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
@@ -125,13 +125,18 @@ public final class Shards {
     /** Each holder gets its share of these, so each counts for all of them. */
     public Located locateAtAnyHolder(KeyHash key, Locate locate, Deadline deadline) {
         int callers = locate.getCallers() * maps.current().holders(of(key)).size();
-        return locate(key, Answerer.ANY_REPLICA, locate.toBuilder().setCallers(callers).build(), deadline);
+        return locate(
+                key,
+                Answerer.ANY_REPLICA,
+                locate.toBuilder().setCallers(callers).build(),
+                deadline);
     }
 
     private Located locate(KeyHash key, Answerer by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
         boolean isOrphan = located.getMayBeOrphan()
-                && located.getVersion().getBucketId() != buckets.leasedId(BucketIds.bucketOf(locate.getName()), deadline);
+                && located.getVersion().getBucketId()
+                        != buckets.leasedId(BucketIds.bucketOf(locate.getName()), deadline);
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 
@@ -202,7 +207,8 @@ public final class Shards {
             try {
                 return Optional.of(replica.read(
                         ObjectMachine.ID,
-                        (table, context) -> reader.apply(new ShardView(table, context.range(), Era.of(context.index())), context)));
+                        (table, context) ->
+                                reader.apply(new ShardView(table, context.range(), Era.of(context.index())), context)));
             } catch (NotApplied _) {
                 return Optional.empty();
             }

@@ -61,10 +61,9 @@ final class KeyChange {
         this.write = write;
         this.name = write.getNameBytes();
         this.head = Rows.get(table, Keys.head(name), Version.parser());
-        this.current = head.filter(
-                version -> write.getBucketId() == 0 || !Orphans.include(version, era, write.getBucketId()));
-        this.tombstone =
-                head.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
+        this.current =
+                head.filter(version -> write.getBucketId() == 0 || !Orphans.include(version, era, write.getBucketId()));
+        this.tombstone = head.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
         this.previous = head.or(() -> tombstone).orElseGet(this::forgotten);
     }
 

@@ -1,9 +1,7 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.cluster.consensus.Era;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
@@ -20,7 +18,9 @@ import dev.driftwood.store.wire.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The questions that one consistent state of a shard can answer. Every answer has a bounded size. */

@@ -74,7 +74,9 @@ final class OrphanCollector implements Chore.Round {
         while (cursor.after().isPresent() && !Thread.currentThread().isInterrupted()) {
             ByteString after = cursor.after().get();
             Optional<Batch> batch = shards.readHere(
-                    shard, (view, _) -> new Batch(view.suspectsAfter(after, BATCH), view.state().getClock()));
+                    shard,
+                    (view, _) -> new Batch(
+                            view.suspectsAfter(after, BATCH), view.state().getClock()));
             if (batch.isEmpty() || !deleteOrphans(shard, batch.get())) {
                 return;
             }
@@ -91,14 +93,16 @@ final class OrphanCollector implements Chore.Round {
         batch.suspects().versions().forEach((name, version) -> {
             String bucket = BucketIds.bucketOf(name);
             if (version.getBucketId() != buckets.leasedId(bucket, deadline)
-                    && version.getBucketId() != settledIds.computeIfAbsent(bucket, _ -> buckets.settledId(bucket, deadline))) {
+                    && version.getBucketId()
+                            != settledIds.computeIfAbsent(bucket, _ -> buckets.settledId(bucket, deadline))) {
                 deletes.addCommands(deletionOf(name, version, batch.clock()));
             }
         });
         if (deletes.getCommandsCount() == 0) {
             return true;
         }
-        Applied applied = shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), deadline);
+        Applied applied =
+                shards.propose(shard, Command.newBuilder().setSeveral(deletes).build(), deadline);
         return applied.getEachList().stream().filter(Applied::hasResult).count() == deletes.getCommandsCount();
     }
 

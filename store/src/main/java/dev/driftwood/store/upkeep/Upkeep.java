@@ -1,6 +1,5 @@
 package dev.driftwood.store.upkeep;
 
-import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.identity.NodeId;
@@ -12,6 +11,7 @@ import dev.driftwood.store.file.DamagedFileException;
 import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;
 import dev.driftwood.store.meter.Count;
+import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.Puller;
 import dev.driftwood.store.peer.Shards;
 import dev.driftwood.store.wire.StoredFile;

@@ -1,8 +1,8 @@
 package dev.driftwood.store.shard;
 
-import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;

@@ -6,7 +6,6 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.read;
 import static dev.driftwood.cluster.consensus.ratis.Internals.write;
 
 import dev.driftwood.cluster.Deadline;
-import java.util.List;
 import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
@@ -15,6 +14,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;

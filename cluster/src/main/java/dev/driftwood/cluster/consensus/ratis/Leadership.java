@@ -3,7 +3,6 @@ package dev.driftwood.cluster.consensus.ratis;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.LISTENER;
 
-import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -12,6 +11,7 @@ import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.OutcomeUnknown;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.wire.Batch;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;

@@ -1,7 +1,5 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.transport.Poll;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -26,12 +24,14 @@ import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Rpc;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -156,7 +156,8 @@ public final class LocalReplica implements Replica {
                 .await(_ -> false, deadline);
         boolean isNews = false;
         for (var answer : answers.entrySet()) {
-            isNews |= raft.leadership().noteDisk(answer.getKey(), answer.getValue().getDisk());
+            isNews |= raft.leadership()
+                    .noteDisk(answer.getKey(), answer.getValue().getDisk());
         }
         return isNews;
     }
