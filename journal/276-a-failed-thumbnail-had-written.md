@@ -25,3 +25,5 @@ Each rendition after the first costs as many commits as one more write. A call w
 ## What was tried against it
 
 A second reader read the checks before the first write, and found nothing. They were not run under faults.
+Another gave a node six second outputs that cannot be written: missing and invalid buckets, a NUL and too long a key. Each failed with no write.
+A limit on effects or CPU time can still be reached between two writes, which was seen only by reading.

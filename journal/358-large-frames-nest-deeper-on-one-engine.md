@@ -25,3 +25,8 @@ A third test has frames that only clang makes large. All but the smallest size f
 
 A function with many locals nests less deeply than it could natively, even if few are live: 1,000 locals allow about 3,100 calls. A guest thread has 256 MiB of address space, which is paid for only as it is used.
 A native call loads one more word, and preparing decodes each function once more. Neither was measured. Both engines have new names, so all code is compiled again.
+
+## What was tried against it
+
+A second reader had 200 clients call recursions of up to 200 MB, some of which paused, on a native node of 512 MiB and a JVM one of 1 GiB. Both lived and overflowed no stack. Most calls were refused as `overloaded`, and on the small node some were `timed_out`.
+Optimised C and Rust still nest 49,900 calls, and a script 17,552. A C function that had 69 locals because it was built with `-O0` counts twice, and trapped at 49,900.

@@ -26,4 +26,8 @@ under their lock, and the model requires that the copy is no older than the lock
 ## Cost
 
 One look-up for each such file and lock, and its key in the continuation. A program that opens its input, makes any folder or `O_EXCL` file, reads, and then saves something
-elsewhere gets `conflict` if the input has been written meanwhile. That includes a temporary file that is renamed, which is also how Git releases a lock.
+elsewhere got `conflict` if the input had been written meanwhile. That included a temporary file that is renamed, which is also how Git releases a lock.
+
+## What was tried against it
+
+A second reader took the cost above for a bug, and [narrowed it](531-an-output-folder-made-a-program-fail.md): a program whose names do not show themselves to be locks may again create files.

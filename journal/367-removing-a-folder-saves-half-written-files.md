@@ -30,3 +30,7 @@ of that class now keep a report open across their locks, and the model requires 
 ## Cost
 
 A continuation has a number more for each lock and two for each open file. Replacing a file that was read, across the removal of another's folder, is now a `conflict` in a race.
+
+## What was tried against it
+
+A second reader read the fix and its tests, and found nothing.

@@ -28,3 +28,7 @@ shows half an update in the second case, and nothing would roll that back. A nam
 ## Cost
 
 An intent has two more flags, and so has an open file. A program that uses a database's lock to guard other files loses it at a failure, as it would with SQLite's usual locks.
+
+## What was tried against it
+
+A second reader found that a journal which was left [spoilt the next rollback](530-a-journal-that-was-left-spoilt-a-rollback.md). Reading found no way for SQLite to have half a transaction marked as whole.

@@ -19,3 +19,7 @@ It is created empty, and its bytes are saved when it is closed or synced, like t
 ## Cost
 
 One more write if nothing is written to it after that look-up. Others see a lock file's contents only once it is closed or synced.
+
+## What was tried against it
+
+A second reader read the fix and its test, and found nothing.

@@ -19,3 +19,7 @@ It deletes only the version that it found. If another came first, it starts agai
 ## Cost
 
 Two more effects for each race that is lost. A continuation's look-ups have a new kind.
+
+## What was tried against it
+
+A second reader read the fix and its tests, and found nothing.

@@ -31,3 +31,8 @@ Both broke FINISHED and PROGRESS, with calls that were `timed_out`: 72% and 82% 
 ## Cost
 
 C2 compiles a codec's loops more often while the JVM engine warms up, and may do so for the node's own long loops. That was not measured again.
+
+## What was tried against it
+
+A second reader ran scripts and thumbnails for 40 s on a node of 512 MiB with the JVM engine, once with each threshold, on a busy machine. The new one took 7.9 s of CPU time to start and the old 7.2 s.
+Their peaks were 476 and 479 MiB resident, and 181 and 129 calls succeeded.

@@ -36,3 +36,7 @@ Filler may be whole blocks by chance. No result for 1,548 real pictures changed.
 ## Cost
 
 A JPEG with filler is read twice. One of 640 garbled files of those kinds left over 64 bytes and now passes, while [many more now fail](461-garbled-jpegs-passed-for-ones-with-filler.md).
+
+## What was tried against it
+
+A second reader gave 27 JPEGs four kinds of filler. None was refused, and no picture changed.

@@ -22,3 +22,7 @@ No result for 1,548 real pictures changed.
 ## Cost
 
 A JPEG whose encoder both pads wrongly and leaves eight or more bytes that are not zeros may now be refused. We found none.
+
+## What was tried against it
+
+A second reader replaced the tail of 27 JPEGs by text, or cut out or repeated a piece, 243 times in all. Nine gave a changed picture, as they did before, when nine more did too.

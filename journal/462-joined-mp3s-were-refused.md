@@ -21,3 +21,7 @@ Among 680 real clips and recordings, this changed the bytes of two: that file, a
 ## Cost
 
 We read the encoder's padding from its tag ourselves.
+
+## What was tried against it
+
+A second reader put 20 kinds of tag, junk and damage around seven recordings, and found that frames within a tag were played (journal 532). A second recording whose beginning is lost passes, as it would alone.

@@ -22,3 +22,7 @@ recording that is padded. All those files pass whole with 10 or 1,000 zeros afte
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader cut, zeroed, shortened or lengthened seven recordings at 420 random places. Eight more are refused than before. One that had a piece cut out newly passes.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The fix for stale reads](366-a-stale-read-can-be-saved-elsewhere.md) listed it as a cost. A program opens its input, makes a folder or an `O_EXCL` file, reads, and saves its result elsewhere. If
+[The fix for stale reads](366-a-stale-read-under-a-lock-is-saved-elsewhere.md) listed it as a cost. A program opens its input, makes a folder or an `O_EXCL` file, reads, and saves its result elsewhere. If
 somebody had overwritten the input, it failed as `conflict`, although it has no lock and is promised the version that it opened.
 
 ## Cause
