@@ -26,3 +26,7 @@ bound. No test reboots a real machine. `whatHasWrittenIsFinishedHoweverManyOutag
 ## Cost
 
 A function that kills its nodes gets one more attempt for each reboot of a replica of its home. `Entry` and `Retry` have a new field.
+
+## What was tried against it
+
+A second reader found that the excuses had no bound, which is [journal 550](550-a-function-that-rebooted-machines-was-retried-for-ever.md).

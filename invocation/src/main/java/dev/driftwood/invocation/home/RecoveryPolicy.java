@@ -44,6 +44,9 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     static final int MAX_ATTEMPTS = 5;
 
+    /** A machine may be set to reboot when its node dies, and some sandboxes boot a kernel for each start of a container. */
+    static final int MAX_REBOOTS = 15;
+
     /** A function has at most 10 s of CPU time, so any can run in this. */
     private static final Duration AMPLE_TIME = Duration.ofSeconds(11);
 
@@ -112,8 +115,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, Status obstacle, Duration limit) {
         boolean isUnblocked = obstacle == Status.ANSWERING;
-        // A function may have found a way to kill a process, but it does not cut a machine's power.
-        boolean hasRebooted = node.bootedAt().isAfter(invocation.bootsSeenUntil());
+        // A function may have found a way to kill a process, but a reboot is far more likely to be a power cut.
+        boolean hasRebooted = node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
         boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;

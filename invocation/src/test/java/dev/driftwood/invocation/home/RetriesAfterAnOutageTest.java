@@ -141,6 +141,22 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
     }
 
     @Test
+    void aFunctionThatRebootsItsMachineIsNotRetriedForEver() throws Exception {
+        var _ = accept("id");
+        for (int life = 1; life <= 50; life++) {
+            recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.ofEpochSecond(life));
+            recovery.reviewWhileStarting(this);
+            int before = started.size();
+            for (int i = 0; i < 100 && started.size() == before; i++) {
+                reviewFor(REVIEW_INTERVAL);
+            }
+        }
+
+        assertThat(homes.find("id").orElseThrow().getEnding().getFault().getCode()).isEqualTo("too_many_attempts");
+        assertThat(started).hasSize(RecoveryPolicy.MAX_REBOOTS + RecoveryPolicy.MAX_ATTEMPTS - 1);
+    }
+
+    @Test
     void successorsStartAFewAtATime() throws Exception {
         var entries = new Entries.Editor(table);
         for (int i = 0; i < 100; i++) {
