@@ -22,3 +22,9 @@ again only if the send is under 10 s old, and such a send resolved its function 
 ## Cost
 
 A collection takes one entry in each home's log, and each gateway's next call to each home takes one more. A home that cannot commit holds up collection. `Stamp`, `Counters` and `Command` changed.
+
+## What was tried against it
+
+A second reader found that every round committed its fence again, so each home wrote an entry every 5 s for as long as a deleted function's invocation was unfinished or a later shard was down. A home's answer now names its last
+fence, and only a new one is committed. `CodeCollectorTest.roundsThatWaitForTheSameModuleWriteNothingToAHomesLog` fails without that. By reading, no valid call is refused for good: a denial carries the new stamp, a split keeps the count,
+and a fence may use a full disk's reserve. Nothing is collected while a shard is down, as before.

@@ -94,6 +94,7 @@ public final class HomeMachine implements Machine {
                             .distinct()
                             .toList())
                     .setLastKeyHash(context.range().last())
+                    .setLastFence(new Entries(state).counters().getLastFence())
                     .build()
                     .toByteString();
         }

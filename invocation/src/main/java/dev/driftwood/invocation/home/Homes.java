@@ -131,20 +131,26 @@ public final class Homes {
         long last = Long.MAX_VALUE;
         do {
             var first = new KeyHash(last + 1);
-            commit(first, Command.newBuilder().setFence(fence), CENSUS_PATIENCE);
-            try {
-                ModulesInUse answer = Entries.parse(
-                        ModulesInUse.parser(),
-                        groups.query(
-                                first, HomeMachine.ID, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
-                hashes.addAll(answer.getHashesList());
-                // A shard that has never split does not know its range, but then the map does.
-                last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
-            } catch (NotApplied e) {
-                throw new HomeUnreachable(false, e);
+            ModulesInUse answer = modulesInUseAt(first);
+            if (answer.getLastFence() != fence) {
+                commit(first, Command.newBuilder().setFence(fence), CENSUS_PATIENCE);
+                answer = modulesInUseAt(first);
             }
+            hashes.addAll(answer.getHashesList());
+            // A shard that has never split does not know its range, but then the map does.
+            last = Math.min(answer.getLastKeyHash(), map.rangeAround(first).last());
         } while (last < Long.MAX_VALUE);
         return hashes;
+    }
+
+    private ModulesInUse modulesInUseAt(KeyHash home) throws HomeUnreachable {
+        try {
+            return Entries.parse(
+                    ModulesInUse.parser(),
+                    groups.query(home, HomeMachine.ID, HomeMachine.MODULES_IN_USE, Deadline.after(CENSUS_PATIENCE)));
+        } catch (NotApplied e) {
+            throw new HomeUnreachable(false, e);
+        }
     }
 
     /** The last that this node has had from the id's home. */

@@ -3,6 +3,7 @@ package dev.driftwood.invocation.function;
 import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
@@ -167,6 +168,23 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
         home.modulesInUse(1);
 
         assertThat(send.acceptFirst()).isPresent();
+    }
+
+    @Test
+    void roundsThatWaitForTheSameModuleWriteNothingToAHomesLog() throws HomeUnreachable {
+        deploy("f", "module");
+        var home = new MemoryHome();
+        homes = home::modulesInUse;
+        var request = Request.newBuilder().setId("id").setCode(Code.newBuilder().setHash("module"));
+        var _ = new Send(home.homes(), request.build(), () -> Duration.ZERO).acceptFirst();
+        delete("f");
+        collectAfter(Duration.ZERO);
+        collectAfter(Duration.ofDays(1));
+
+        home.beforeTheNextCommand(() -> fail("a command was proposed"));
+        collectAfter(Duration.ofSeconds(5));
+
+        assertThat(modules()).containsExactly("module");
     }
 
     @Override
