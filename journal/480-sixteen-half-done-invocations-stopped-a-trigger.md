@@ -27,3 +27,8 @@ writes is no longer suspended, but gets a successor, so that it leaves the room 
 
 More of a trigger's events can be half done during an outage, and each of those fails as `version_gone` if what it has read is collected meanwhile. An outage of a shard to be written can use up one of an event's
 twelve successors. The outbox has a new stage and a new row.
+
+## What was tried against it
+
+`TriggerSimulationTest.alsoWhenItsInvocationsWaitForShards` now blocks and suspends invocations among splits, late purges and deposed leaders, and checks that none of one object overlap. Parking held in 5,000 seeds.
+The new check found an older fault, [journal 551](551-a-late-purge-let-two-invocations-of-an-object-overlap.md).

@@ -65,7 +65,12 @@ final class OutboxUpkeep {
     }
 
     private boolean hasUnknownQueue(LedOutbox outbox) {
-        return outbox.backlogs().stream().anyMatch(backlog -> !isKnown.test(backlog.getSubscription()));
+        return outbox.backlogs().stream()
+                .anyMatch(backlog -> hasUnbegun(backlog) && !isKnown.test(backlog.getSubscription()));
+    }
+
+    private static boolean hasUnbegun(Backlog backlog) {
+        return backlog.getWaiting() + backlog.getFailed() > 0;
     }
 
     private void tidy(LedOutbox outbox) throws NotApplied, OutcomeUnknown {
@@ -80,7 +85,7 @@ final class OutboxUpkeep {
             long subscription = backlog.getSubscription();
             if (subscription == Outbox.UNMATCHED) {
                 match(outbox, triggers);
-            } else if (triggers.stream().noneMatch(trigger -> trigger.id() == subscription)) {
+            } else if (hasUnbegun(backlog) && triggers.stream().noneMatch(trigger -> trigger.id() == subscription)) {
                 var purge = OutboxCommand.Purge.newBuilder()
                         .setSubscription(subscription)
                         .setThroughSerial(outbox.lastSerial());

@@ -2,16 +2,19 @@ package dev.driftwood.invocation.trigger;
 
 import static dev.driftwood.invocation.trigger.SimulatedShards.HOMES;
 import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Entry;
 import dev.driftwood.invocation.wire.Fault;
 import dev.driftwood.invocation.wire.Inheritance;
 import dev.driftwood.invocation.wire.Intent;
+import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.Mutation;
@@ -19,6 +22,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.wire.Applied;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,14 +50,21 @@ final class SimulatedInvocations {
     private final RandomGenerator random;
     private final Map<InvocationNumber, Entry> unfinished = new LinkedHashMap<>();
     private final Set<String> successors = new LinkedHashSet<>();
+    private final Map<String, Request> lastByObject = new HashMap<>();
     private long entriesMade;
     private double lossRate;
+    private boolean meetsOutages;
 
     SimulatedInvocations(SimulatedShards shards, Scheduler scheduler, RandomGenerator random) {
         this.shards = shards;
         this.scheduler = scheduler;
         this.random = random;
         this.lossRate = random.nextDouble(0.5);
+    }
+
+    /** From now on invocations are also blocked and suspended, which parks their events. */
+    void meetOutages() {
+        meetsOutages = true;
     }
 
     void endFaults() {
@@ -67,11 +78,27 @@ final class SimulatedInvocations {
             verdict = commit(home, Command.newBuilder().setAccept(accept.setStamp(verdict.getStamp())));
         }
         entriesMade += verdict.getGranted() ? 1 : 0;
+        if (verdict.getGranted() && !verdict.getEntry().hasEnding() && request.hasOrigin()) {
+            checkNoneOverlaps(request);
+        }
         if (verdict.getGranted() && !verdict.getEntry().hasEnding()) {
             unfinished.put(InvocationNumber.of(verdict.getEntry()), verdict.getEntry());
             attempt(verdict.getEntry(), 0, 0);
         }
         return verdict;
+    }
+
+    private void checkNoneOverlaps(Request accepted) {
+        Origin origin = accepted.getOrigin();
+        Request earlier = lastByObject.put(origin.getSubscription() + " " + origin.getObject(), accepted);
+        if (earlier != null && !earlier.getId().equals(accepted.getId())) {
+            Entry found = shards.of(InvocationIds.homeOf(earlier.getId()))
+                    .query(HOMES, earlier.getIdBytes(), Verdict.parser())
+                    .getEntry();
+            assertThat(found.hasRequest() && !found.hasEnding())
+                    .as("%s began while %s was unfinished", accepted.getId(), earlier.getId())
+                    .isFalse();
+        }
     }
 
     /** What home's leader does for each unfinished invocation, whether or not its attempt is still alive. */
@@ -88,10 +115,23 @@ final class SimulatedInvocations {
                 unfinished.remove(number);
             } else if (now.hasClosing() || random.nextDouble() < 2 * lossRate) {
                 giveUp(number);
+            } else if (meetsOutages && random.nextDouble() < 2 * lossRate) {
+                waitForAShard(now);
             } else {
                 replay(entry);
             }
         }
+    }
+
+    private void waitForAShard(Entry entry) {
+        var block = Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
+        var suspend = Command.Suspend.newBuilder()
+                .setSequence(entry.getSequence())
+                .setAttempts(entry.getAttempts())
+                .setIntents(entry.getIntents());
+        Command.Builder command =
+                random.nextBoolean() ? Command.newBuilder().setBlock(block) : Command.newBuilder().setSuspend(suspend);
+        scheduler.soon(() -> commit(InvocationNumber.of(entry).home(), command));
     }
 
     private void startSuccessors() {

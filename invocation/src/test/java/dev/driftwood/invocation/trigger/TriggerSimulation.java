@@ -86,6 +86,11 @@ final class TriggerSimulation {
         this.invocations = new SimulatedInvocations(shards, this::soon, random);
     }
 
+    TriggerSimulation withOutages() {
+        invocations.meetOutages();
+        return this;
+    }
+
     void run() {
         IntStream.range(0, 3).forEach(id -> makeTrigger(id + 1, id == 0 ? -10 * LEASE : random.nextInt(STORM / 2)));
         IntStream.range(0, 40).forEach(_ -> at(random.nextInt(STORM), this::write));

@@ -20,6 +20,18 @@ class TriggerSimulationTest {
                 .doesNotThrowAnyException());
     }
 
+    @Test
+    void alsoWhenItsInvocationsWaitForShards() {
+        seeds().forEach(seed -> assertThatCode(new TriggerSimulation(seed, Breakage.NONE).withOutages()::run)
+                .as("seed %d", seed)
+                .doesNotThrowAnyException());
+    }
+
+    @Test
+    void aLatePurgeOfANewTriggersEventsLetsNoTwoInvocationsOfAnObjectOverlap() {
+        new TriggerSimulation(88_000_659, Breakage.NONE).run();
+    }
+
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void aBreakageIsNoticed(Breakage breakage) {

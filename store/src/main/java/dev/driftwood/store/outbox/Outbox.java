@@ -122,7 +122,7 @@ public final class Outbox extends OutboxView {
         });
     }
 
-    /** This and the other ends of a delivery do nothing if the event has been purged meanwhile. */
+    /** This and the other ends of a delivery do nothing unless it has begun. */
     public void complete(long subscription, long serial) {
         end(subscription, serial, _ -> {});
     }
@@ -167,9 +167,13 @@ public final class Outbox extends OutboxView {
                 event -> appendFailed(subscription, event, reject.getFailure()));
     }
 
+    /**
+     * It leaves the events that have begun, which their deliveries end. The subscription may only have been too new to be
+     * known, and such an event keeps its object's next one from beginning.
+     */
     OutboxResult purge(OutboxCommand.Purge purge) {
         int purged = 0;
-        for (Stage stage : STAGES) {
+        for (Stage stage : List.of(Stage.WAITING, Stage.FAILED)) {
             List<Event> batch = events(purge.getSubscription(), stage, 0)
                     .takeWhile(event -> event.getSerial() <= purge.getThroughSerial())
                     .limit(MAX_EVENTS_AT_ONCE - purged)
