@@ -18,7 +18,7 @@ The excess was still accepted, and failed, until [journal 481](481-calls-that-we
 ## Test
 
 `WorkerPoolTest.turnsThatComputeFarLongerThanExpectedDoNotAllShareTheCoreAndHoldUpNoOtherFunction` fails without the fix. The first reproduction, on a very busy machine, gave 12 successes, 72 that
-timed out and 36 refusals. `InvocationAdmissionTest.noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap` is expected to fail.
+timed out and 36 refusals.
 
 ## Cost
 

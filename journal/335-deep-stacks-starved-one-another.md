@@ -26,3 +26,5 @@ A function's small calls wait on a node while two of its large ones wait for mem
 ## What was tried against it
 
 By reading only: a run that is held back holds no memory, so those that wait for memory never wait for it. Nothing was found.
+
+With journal 481 in place, the first reproduction gave 214 successes, 10,370 refusals and no timeout.

@@ -11,7 +11,7 @@ The backlog was bounded only while messages waited for threads. Otherwise calls 
 ## Fix
 
 A function that usually writes 16 times or more always has a bounded backlog at each gateway: 1,000 writes, or twice the invocations that have lately ended. A gateway that has seen none of its
-calls end does not know that it writes often, which is the known issue of [journal 481](481-calls-that-were-held-back-were-accepted.md).
+calls end does not know that it writes often, which is [journal 553](553-a-burst-of-many-writes-was-accepted.md).
 
 ## Test
 

@@ -19,3 +19,7 @@ The runs of Arca's case count until their last reply.
 ## Cost
 
 These runs now include their ramp and their tail, which lowers a fast rule's figure slightly.
+
+## What was tried against it
+
+A second reader read the test only. It compares two counts, and so does not depend on the speed of the machine.

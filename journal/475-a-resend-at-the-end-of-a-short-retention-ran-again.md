@@ -21,3 +21,7 @@ A record is kept for 10 s beyond its time, rounded up to whole periods.
 ## Cost
 
 With a retention of under 24 minutes, records stay up to 9 s longer. Nothing changes with the default.
+
+## What was tried against it
+
+A second reader checked the periods against the 10 s in which a send is proposed, by reading only, and found nothing.

@@ -28,3 +28,7 @@ We considered the two ways round that:
 ## Cost
 
 None, since nothing changed.
+
+## What was tried against it
+
+A second reader went through the argument, and found no way round it.

@@ -22,3 +22,7 @@ everything that has written and ends over 6 s after the return.
 ## Cost
 
 None.
+
+## What was tried against it
+
+Every workload of `SimulationTest` was run on fresh seeds from 88000000, 1,000 of them for `LONG_OUTAGE`, and none failed.

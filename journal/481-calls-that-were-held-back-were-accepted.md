@@ -15,15 +15,17 @@ gateway also looks at its own node. One that is still held back after 3 s is ref
 
 A first try deferred only the turns in the queue of those held back. It left up to 33 timeouts, probably because other calls were not in that queue when their acceptance fell due.
 
-**Still open:** async calls that arrive before any has run for long enough to show its cost, and calls whose writes are unexpectedly many. Both are accepted before anything shows. The first would need every async
-reply to wait for its function to run, and was not built.
+That left [async calls](552-a-burst-of-async-calls-was-accepted.md), and calls whose [writes are unexpectedly many](553-a-burst-of-many-writes-was-accepted.md).
 
 ## Test
 
 `SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. They use new messages, so they cannot run without the fix.
-The first reproduction now gave 12 successes, 108 refusals and no timeout, three times in a row, with three nodes on four cores. The flood with deep stacks was not run again.
-`InvocationAdmissionTest.noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap` stands for the async calls, and is expected to fail.
+The first reproduction now gave 12 successes, 108 refusals and no timeout, three times in a row, with three nodes on four cores.
 
 ## Cost
 
 Such a refusal takes 3 s, and a burst that needs more than that is refused though it might have ended in time: the cores had the time for over 20 of those calls. `FirstStep`, `Blocked` and `Acceptance` have a new field.
+
+## What was tried against it
+
+A second reader looked every refused id of several bursts up afterwards, and none had a record. It refused more than it had to, which is [journal 554](554-calls-that-would-soon-have-started-were-refused.md).

@@ -28,6 +28,7 @@ import dev.driftwood.invocation.home.Retention;
 import dev.driftwood.invocation.home.RetryPace;
 import dev.driftwood.invocation.host.BacklogLimiter;
 import dev.driftwood.invocation.host.BootTime;
+import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.GuestCopier;
@@ -207,6 +208,7 @@ public final class InvocationService implements AutoCloseable {
                 homes,
                 breaker,
                 host,
+                new BurstGate(admission, homes::find, Thread::startVirtualThread),
                 claims,
                 endings,
                 statistics,

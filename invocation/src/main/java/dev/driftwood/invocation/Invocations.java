@@ -17,6 +17,7 @@ import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
@@ -66,6 +67,7 @@ public final class Invocations {
     private final BlockedSends blockedSends;
     private final NewIds newIds;
     private final Host host;
+    private final BurstGate bursts;
     private final Claims claims;
     private final Endings endings;
     private final InvocationStatistics statistics;
@@ -81,6 +83,7 @@ public final class Invocations {
             Homes homes,
             ShardCircuitBreaker breaker,
             Host host,
+            BurstGate bursts,
             Claims claims,
             Endings endings,
             InvocationStatistics statistics,
@@ -94,6 +97,7 @@ public final class Invocations {
         blockedSends = new BlockedSends(breaker);
         newIds = new NewIds(breaker);
         this.host = host;
+        this.bursts = bursts;
         this.claims = claims;
         this.endings = endings;
         this.statistics = statistics;
@@ -190,7 +194,7 @@ public final class Invocations {
         Optional<Blocked> knownObstacle = blockedSends.obstacleOf(request);
         // Triggers have been admitted already, as background work.
         boolean isNewWork = knownObstacle.isEmpty() && !request.hasOrigin();
-        Optional<Flow> flow = isNewWork ? host.admit(request) : Optional.empty();
+        Optional<Flow> flow = isNewWork ? admit(request) : Optional.empty();
         if (isNewWork ? flow.isEmpty() : knownObstacle.isPresent() && !host.admitQuestion()) {
             return overloaded();
         }
@@ -200,8 +204,7 @@ public final class Invocations {
                 var _ = claims.expect(send)) {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
-            } else if ((wait.compareTo(CLAIM_PATIENCE) > 0 && speculation.mayStartEarly())
-                    || mayHaveToBeRefused(request)) {
+            } else if ((isWorthStartingEarly(flow, wait) && speculation.mayStartEarly()) || mayHaveToBeRefused(request)) {
                 startThenAccept(send, overdueAt);
             } else {
                 send.acceptFirst().ifPresent(host::start);
@@ -245,6 +248,16 @@ public final class Invocations {
                 host.forget(request);
             }
         }
+    }
+
+    private Optional<Flow> admit(Request request) {
+        bursts.await(request);
+        return host.admit(request);
+    }
+
+    /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
+    private boolean isWorthStartingEarly(Optional<Flow> flow, Duration wait) {
+        return wait.compareTo(CLAIM_PATIENCE) > 0 || flow.filter(host::isInBurst).isPresent();
     }
 
     /**

@@ -76,7 +76,7 @@ class ResendsWithoutTheCatalogTest implements GroupCalls {
                 CatalogOnly.functionsIn(new Catalog(this, new SimpleMeterRegistry())),
                 homes,
                 LookUps.breakerOfOneHealthyShard(),
-                null,
+                null, null,
                 null,
                 null,
                 null,

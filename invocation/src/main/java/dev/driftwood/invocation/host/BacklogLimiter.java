@@ -5,7 +5,9 @@ import dev.driftwood.cluster.load.Flow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -32,10 +34,18 @@ public final class BacklogLimiter {
     /** A flow that has finished nothing lately may have this many unfinished. */
     private static final int LEAST_BACKLOG = 4;
 
+    /** One core has the time for so many, even if each uses all the CPU time that a function may. */
+    private static final int CALLS_THAT_ALWAYS_FIT = 2;
+
     private static final int MANY_WRITES = 16;
 
     /** A flow of such a function may have this many writes to make, or more if it has lately been getting through them. */
     private static final int LEAST_BACKLOG_OF_WRITES = 1000;
+
+    /** What is allowed for a call whose writes may be many, until one has ended. */
+    static final int GUESSED_WRITES = 100;
+
+    private static final int UNPROVEN_CALLS = LEAST_BACKLOG_OF_WRITES / GUESSED_WRITES;
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
@@ -92,6 +102,29 @@ public final class BacklogLimiter {
         }
         Backlog backlog = backlogOf(flow, nanoTime.getAsLong());
         return backlog.admittedAt.size() >= Math.max(LEAST_BACKLOG_OF_WRITES / usualWrites, 2 * backlog.recentEndings);
+    }
+
+    /** Whether the flow has more unfinished than would surely end in time, whatever they turn out to cost. */
+    synchronized boolean isInBurst(Flow flow) {
+        return backlogOf(flow, nanoTime.getAsLong()).admittedAt.size() > CALLS_THAT_ALWAYS_FIT;
+    }
+
+    /**
+     * The oldest of the flow's new sends, if they are more than its endings account for. Older ones are left out, since
+     * they may only be stuck at a shard.
+     */
+    synchronized Optional<SendId> firstOfUnprovenBurst(Flow flow) {
+        long now = nanoTime.getAsLong();
+        Backlog backlog = backlogOf(flow, now);
+        double proven = UNPROVEN_CALLS + 2 * backlog.recentEndings;
+        if (backlog.admittedAt.size() < proven) {
+            return Optional.empty();
+        }
+        List<SendId> young = backlog.admittedAt.entrySet().stream()
+                .filter(send -> now - send.getValue() < DRAIN_TIME.toNanos())
+                .map(Map.Entry::getKey)
+                .toList();
+        return young.size() < proven ? Optional.empty() : Optional.of(young.getFirst());
     }
 
     /** If this returns true, the send is counted until {@link #remove}. */

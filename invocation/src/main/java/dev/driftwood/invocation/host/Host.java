@@ -86,6 +86,10 @@ public final class Host implements Recovery.Runner {
         admission.forget(request);
     }
 
+    public boolean isInBurst(Flow flow) {
+        return admission.isInBurst(flow);
+    }
+
     public boolean isCrowdedBy(String code) {
         return reports.isCrowdedBy(code);
     }

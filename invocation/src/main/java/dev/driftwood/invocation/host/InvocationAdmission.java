@@ -34,6 +34,9 @@ public final class InvocationAdmission {
      */
     private static final Duration MOST_DELAY_OVER_WRITES = Duration.ofSeconds(1);
 
+    /** A call that has written this often, and has not ended, is taken to write very often. */
+    private static final int TELLING_WRITES = 4;
+
     private static final int MAX_FUNCTIONS = 10_000;
 
     /** How long a new turn would wait for one of this node's own cores. */
@@ -134,6 +137,15 @@ public final class InvocationAdmission {
                 });
     }
 
+    /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
+    public boolean isInBurst(Flow flow) {
+        return backlogs.isInBurst(flow);
+    }
+
+    Optional<SendId> firstOfUnprovenBurst(Request request) {
+        return backlogs.firstOfUnprovenBurst(flowOf(request));
+    }
+
     /** For a send that was admitted, and has left nothing running. */
     public void forget(Request request) {
         backlogs.remove(SendId.of(request), false);
@@ -184,6 +196,15 @@ public final class InvocationAdmission {
         var last =
                 new UsualCost(ended.getWritesCount(), (double) ended.getEnding().getCpuMicros());
         usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), last, UsualCost::after);
+    }
+
+    /** The guess may be far too high. The next endings correct it. */
+    void learnFromUnfinished(Entry entry) {
+        if (!entry.hasEnding() && entry.getIntents() >= TELLING_WRITES) {
+            var guess = new UsualCost(BacklogLimiter.GUESSED_WRITES, 0);
+            usualCosts.asMap().merge(entry.getRequest().getCode().getHash(), guess,
+                    (usual, _) -> new UsualCost(Math.max(usual.writes(), guess.writes()), usual.cpuMicros()));
+        }
     }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */

@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ public final class WorkerPool implements Workers, Stalls {
 
     /** A function may compute for half of the time that its invocation has, so a turn needs half a core. */
     private static final int OVERSTAYERS_ON_A_CORE = 2;
+
+    /** A turn that is held back is carried if the function's calls end so fast that it needs only twice its wait so far. */
+    private static final int CARRIED_FOR_EACH_ENDING = 2;
 
     private static final Duration FORECAST_SLACK = Duration.ofMillis(2);
 
@@ -100,6 +104,10 @@ public final class WorkerPool implements Workers, Stalls {
         long queuedAt;
         boolean wasHeldBack;
         boolean holdsNoMemory;
+
+        /** How many long calls of its function have ended here while it was held back. */
+        int endingsSeen;
+
         long startedAt;
         volatile long cpuBefore;
         volatile @Nullable Thread thread;
@@ -255,7 +263,8 @@ public final class WorkerPool implements Workers, Stalls {
 
     /**
      * @param codes the functions whose calls need so much more CPU time or memory than was expected that they fill this node
-     * @param carried the attempts that are running, apart from the youngest, if more have started than the cores can carry
+     * @param carried the attempts that are running, apart from the youngest, if more have started than the cores can carry,
+     *     and those that are held back but will soon start
      */
     record Crowding(Set<String> codes, Set<Attempt> carried) {
         boolean holdsBack(Attempt attempt) {
@@ -280,7 +289,24 @@ public final class WorkerPool implements Workers, Stalls {
                         overstayers.stream().sorted(BY_DUE).skip(fitting).forEach(running::remove);
                     }
                 });
+        heldBackByCode.values().forEach(held -> running.addAll(soonToStart(held)));
         return new Crowding(codes, running.stream().map(turn -> turn.attempt).collect(Collectors.toSet()));
+    }
+
+    private static List<Turn> soonToStart(PriorityQueue<Turn> held) {
+        List<Turn> queue = held.stream().sorted(BY_DUE).toList();
+        return IntStream.range(0, queue.size())
+                .filter(place -> place < CARRIED_FOR_EACH_ENDING * queue.get(place).endingsSeen)
+                .mapToObj(queue::get)
+                .toList();
+    }
+
+    /** A cheap call says nothing of how fast the long ones get through, and nor does one that was cancelled. */
+    private void noteEnding(Turn turn, long callCpuNanos) {
+        PriorityQueue<Turn> held = heldBackByCode.get(turn.code);
+        if (held != null && callCpuNanos >= SLICE.toNanos()) {
+            held.forEach(waiting -> waiting.endingsSeen++);
+        }
     }
 
     /** Whether few enough runs are held back for memory that the node may take more. */
@@ -414,8 +440,12 @@ public final class WorkerPool implements Workers, Stalls {
         private @Nullable Turn take(Turn turn) {
             turn.cpuBefore = THREADS.getCurrentThreadCpuTime();
             turn.thread = Thread.currentThread();
+            long earlierCpuNanos = turn.attempt.journey().cpuNanos();
+            boolean hasEnded = false;
             try {
-                turn.next.complete(turn.guest.get());
+                Step step = turn.guest.get();
+                hasEnded = step instanceof Step.Finished;
+                turn.next.complete(step);
             } catch (RuntimeException | Error e) {
                 turn.next.completeExceptionally(e);
             }
@@ -423,6 +453,9 @@ public final class WorkerPool implements Workers, Stalls {
             synchronized (WorkerPool.this) {
                 share.observe(cpuNanos, fairShare() * (double) (System.nanoTime() - turn.startedAt));
                 running.remove(turn);
+                if (hasEnded) {
+                    noteEnding(turn, earlierCpuNanos + cpuNanos);
+                }
                 Turn next = startNext(System.nanoTime());
                 dispatch();
                 return next;

@@ -15,7 +15,9 @@ import dev.driftwood.testing.ExpectedToFail;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,17 +57,62 @@ class InvocationAdmissionTest {
         assertThat(admittedOfAHundred(Duration.ofMillis(80))).isBetween(10L, 20L);
     }
 
-    /** Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. An async one that is admitted is accepted. */
+    /**
+     * Each call will turn out to compute for 3 s, so the two cores finish 14 in an invocation's time. An async one that is
+     * admitted is accepted at once, unless it is in a burst.
+     */
     @Test
-    @ExpectedToFail(
-            issue = "A burst of async calls that cost far more than expected is accepted",
-            with = "calls admitted")
-    void noMoreOfABurstIsAdmittedThanCanEndThoughItsFunctionIsUsuallyCheap() {
+    void noMoreOfABurstIsAcceptedUnseenThanCanEndThoughItsFunctionIsUsuallyCheap() {
         learn(0);
 
-        assertThat(admittedOfAHundred(Duration.ofMillis(2)))
-                .as("calls admitted")
-                .isLessThanOrEqualTo(14);
+        assertThat(IntStream.range(0, 100).filter(seed -> {
+                    now += Duration.ofMillis(2).toNanos();
+                    Request send = request("photos/any").toBuilder().setSeed(seed).build();
+                    return admission.admit(send, false).getNow(Optional.empty()).filter(flow -> !admission.isInBurst(flow)).isPresent();
+                }))
+                .hasSizeBetween(1, 14);
+    }
+
+    @Test
+    void aBurstOfCallsThatTurnOutToWriteOftenIsRefusedThoughItsFunctionUsuallyWritesLittle() {
+        learn(0);
+
+        assertThat(admittedOfABurstWhoseFirstHasWritten(12)).isBetween(10L, 20L);
+    }
+
+    @Test
+    void aBurstOfCallsThatAreOnlySlowIsAdmitted() {
+        learn(0);
+
+        assertThat(admittedOfABurstWhoseFirstHasWritten(1)).isEqualTo(100);
+    }
+
+    /** Each call will read for a second, and then write 100 times. */
+    @Test
+    @ExpectedToFail(issue = "A burst of calls that begin to write late is accepted", with = "calls admitted")
+    void aBurstOfCallsThatWriteOftenIsRefusedHoweverLateTheyBegin() {
+        learn(0);
+
+        assertThat(admittedOfABurstWhoseFirstHasWritten(0)).as("calls admitted").isLessThanOrEqualTo(20);
+    }
+
+    private long admittedOfABurstWhoseFirstHasWritten(int writes) {
+        Entry first = Entry.newBuilder().setRequest(request("photos/any")).setIntents(writes).build();
+        var gate = new BurstGate(admission, _ -> Optional.of(first), Runnable::run);
+        List<Request> sends = IntStream.range(0, 100)
+                .mapToObj(seed -> request("photos/any").toBuilder().setSeed(seed).build())
+                .toList();
+        var hasWaited = new AtomicBoolean();
+        return sends.stream()
+                .filter(send -> {
+                    now += Duration.ofMillis(2).toNanos();
+                    // The rest would wait beside this one.
+                    if (admission.firstOfUnprovenBurst(send).isPresent() && !hasWaited.getAndSet(true)) {
+                        gate.await(send);
+                    }
+                    return admission.admit(send, false).getNow(Optional.empty()).isPresent();
+                })
+                .count();
     }
 
     private long admittedOfAHundred(Duration apart) {

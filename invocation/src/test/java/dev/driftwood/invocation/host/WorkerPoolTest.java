@@ -17,6 +17,12 @@ import dev.driftwood.invocation.wire.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import dev.driftwood.continuation.Outcome;
+import dev.driftwood.continuation.Usage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -78,6 +84,42 @@ class WorkerPoolTest {
 
         end.complete(Step.Abandoned.CANCELLED);
         started.acquireUninterruptibly(callers.size());
+    }
+
+    @Test
+    void thoseThatAreHeldBackAreCarriedAsFarAsTheCallsBeforeThemHaveShownThatTheyWillSoonStart() {
+        var mayFinish = new Semaphore(0);
+        var finished = new Semaphore(0);
+        Set<Attempt> unstarted = ConcurrentHashMap.newKeySet();
+        IntStream.range(0, 60).forEach(_ -> unstarted.add(attempt(Duration.ofMillis(1))));
+        awaitQueued(List.copyOf(unstarted).stream()
+                .map(attempt -> Thread.startVirtualThread(() -> {
+                    var _ = pool.run(attempt, () -> {
+                        unstarted.remove(attempt);
+                        return computeUntil(mayFinish);
+                    });
+                    finished.release();
+                }))
+                .toList());
+        var _ = runAnotherFunction();
+
+        mayFinish.release(4);
+        finished.acquireUninterruptibly(4);
+        var _ = runAnotherFunction();
+
+        List<Attempt> waiting = List.copyOf(unstarted);
+        WorkerPool.Crowding crowding = pool.crowding();
+        assertThat(waiting).anyMatch(crowding::holdsBack);
+        assertThat(waiting).filteredOn(attempt -> !crowding.holdsBack(attempt)).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    private Step computeUntil(Semaphore mayFinish) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long leastNanos = threads.getCurrentThreadCpuTime() + Duration.ofMillis(60).toNanos();
+        while (!end.isDone() && (threads.getCurrentThreadCpuTime() < leastNanos || !mayFinish.tryAcquire())) {
+            Thread.onSpinWait();
+        }
+        return new Step.Finished(new Outcome.Succeeded("", ""), new Usage(Duration.ZERO, 0, 0, List.of()));
     }
 
     private Step runAnotherFunction() {

@@ -11,7 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
+import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.client.DriftwoodClient;
+import static org.awaitility.Awaitility.await;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +105,22 @@ class OneEntryTest {
         String id = routedTo(output);
         cluster.client().submitAs(id, "blind", arguments(output, "end", SMALL));
         assertThat(cluster.awaitEnd(id).writes()).containsExactly(new InvocationReply.Write(output, 2));
+    }
+
+    /** So it can be refused if it is held back. Only one that has run can have its outcome in the reply. */
+    @Test
+    void anAsyncSendInABurstRunsBeforeItIsAccepted() {
+        DriftwoodClient gateway = cluster.nodes().node("c0").client();
+        List<String> outputs = Stream.generate(OneEntryTest::newOutput).limit(32).toList();
+
+        await().atMost(TestCluster.PATIENCE).pollInSameThread().until(() -> {
+            List<InvocationReply> replies = Parallel.map(
+                    outputs,
+                    outputs.size(),
+                    output -> gateway.submitAs(routedTo(output), "blind", arguments(output, "end", SMALL)));
+            replies.stream().filter(reply -> reply.status() == 202).forEach(reply -> cluster.awaitEnd(reply.id()));
+            return replies.stream().anyMatch(InvocationReply::succeeded);
+        });
     }
 
     @Test
