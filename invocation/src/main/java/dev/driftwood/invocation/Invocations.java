@@ -204,7 +204,8 @@ public final class Invocations {
                 var _ = claims.expect(send)) {
             if (knownObstacle.isPresent()) {
                 send.withdraw(knownObstacle.get());
-            } else if ((isWorthStartingEarly(flow, wait) && speculation.mayStartEarly()) || mayHaveToBeRefused(request)) {
+            } else if ((isWorthStartingEarly(flow, wait) && speculation.mayStartEarly())
+                    || mayHaveToBeRefused(request)) {
                 startThenAccept(send, overdueAt);
             } else {
                 send.acceptFirst().ifPresent(host::start);
@@ -257,7 +258,8 @@ public final class Invocations {
 
     /** It delays the reply to a client that does not wait, but a burst that was all accepted at once might never be finished. */
     private boolean isWorthStartingEarly(Optional<Flow> flow, Duration wait) {
-        return wait.compareTo(CLAIM_PATIENCE) > 0 || flow.filter(host::isInBurst).isPresent();
+        return wait.compareTo(CLAIM_PATIENCE) > 0
+                || flow.filter(host::isInBurst).isPresent();
     }
 
     /**

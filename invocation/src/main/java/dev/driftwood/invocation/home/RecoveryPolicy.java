@@ -116,7 +116,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     private Optional<Task> retryOrGiveUp(Unfinished invocation, Watch watch, Status obstacle, Duration limit) {
         boolean isUnblocked = obstacle == Status.ANSWERING;
         // A function may have found a way to kill a process, but a reboot is far more likely to be a power cut.
-        boolean hasRebooted = node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
+        boolean hasRebooted =
+                node.bootedAt().isAfter(invocation.bootsSeenUntil()) && invocation.attempts() <= MAX_REBOOTS;
         boolean isLastExcused = watch.isAttemptExcused || invocation.blocked().isPresent() || hasRebooted;
         int excused = Math.min(invocation.attempts(), invocation.excused() + (isLastExcused ? 1 : 0));
         int attempts = invocation.attempts() - excused;

@@ -36,7 +36,10 @@ public final class BurstGate {
     public BurstGate(InvocationAdmission admission, Records records, Executor tasks) {
         this.admission = admission;
         this.records = records;
-        lookUps = Caffeine.newBuilder().expireAfterWrite(LOOK_UP_PATIENCE).executor(tasks).buildAsync();
+        lookUps = Caffeine.newBuilder()
+                .expireAfterWrite(LOOK_UP_PATIENCE)
+                .executor(tasks)
+                .buildAsync();
     }
 
     /** Returns at once unless the request is in a burst. */

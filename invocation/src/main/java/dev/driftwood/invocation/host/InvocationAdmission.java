@@ -202,8 +202,12 @@ public final class InvocationAdmission {
     void learnFromUnfinished(Entry entry) {
         if (!entry.hasEnding() && entry.getIntents() >= TELLING_WRITES) {
             var guess = new UsualCost(BacklogLimiter.GUESSED_WRITES, 0);
-            usualCosts.asMap().merge(entry.getRequest().getCode().getHash(), guess,
-                    (usual, _) -> new UsualCost(Math.max(usual.writes(), guess.writes()), usual.cpuMicros()));
+            usualCosts
+                    .asMap()
+                    .merge(
+                            entry.getRequest().getCode().getHash(),
+                            guess,
+                            (usual, _) -> new UsualCost(Math.max(usual.writes(), guess.writes()), usual.cpuMicros()));
         }
     }
 

@@ -152,7 +152,8 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
             }
         }
 
-        assertThat(homes.find("id").orElseThrow().getEnding().getFault().getCode()).isEqualTo("too_many_attempts");
+        assertThat(homes.find("id").orElseThrow().getEnding().getFault().getCode())
+                .isEqualTo("too_many_attempts");
         assertThat(started).hasSize(RecoveryPolicy.MAX_REBOOTS + RecoveryPolicy.MAX_ATTEMPTS - 1);
     }
 

@@ -67,8 +67,13 @@ class InvocationAdmissionTest {
 
         assertThat(IntStream.range(0, 100).filter(seed -> {
                     now += Duration.ofMillis(2).toNanos();
-                    Request send = request("photos/any").toBuilder().setSeed(seed).build();
-                    return admission.admit(send, false).getNow(Optional.empty()).filter(flow -> !admission.isInBurst(flow)).isPresent();
+                    Request send =
+                            request("photos/any").toBuilder().setSeed(seed).build();
+                    return admission
+                            .admit(send, false)
+                            .getNow(Optional.empty())
+                            .filter(flow -> !admission.isInBurst(flow))
+                            .isPresent();
                 }))
                 .hasSizeBetween(1, 14);
     }
@@ -97,10 +102,14 @@ class InvocationAdmissionTest {
     }
 
     private long admittedOfABurstWhoseFirstHasWritten(int writes) {
-        Entry first = Entry.newBuilder().setRequest(request("photos/any")).setIntents(writes).build();
+        Entry first = Entry.newBuilder()
+                .setRequest(request("photos/any"))
+                .setIntents(writes)
+                .build();
         var gate = new BurstGate(admission, _ -> Optional.of(first), Runnable::run);
         List<Request> sends = IntStream.range(0, 100)
-                .mapToObj(seed -> request("photos/any").toBuilder().setSeed(seed).build())
+                .mapToObj(
+                        seed -> request("photos/any").toBuilder().setSeed(seed).build())
                 .toList();
         var hasWaited = new AtomicBoolean();
         return sends.stream()

@@ -3,7 +3,9 @@ package dev.driftwood.invocation.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Budget;
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.memory.Lodgings;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -14,16 +16,14 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import dev.driftwood.continuation.Outcome;
-import dev.driftwood.continuation.Usage;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -115,7 +115,8 @@ class WorkerPoolTest {
 
     private Step computeUntil(Semaphore mayFinish) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        long leastNanos = threads.getCurrentThreadCpuTime() + Duration.ofMillis(60).toNanos();
+        long leastNanos =
+                threads.getCurrentThreadCpuTime() + Duration.ofMillis(60).toNanos();
         while (!end.isDone() && (threads.getCurrentThreadCpuTime() < leastNanos || !mayFinish.tryAcquire())) {
             Thread.onSpinWait();
         }

@@ -124,13 +124,15 @@ final class SimulatedInvocations {
     }
 
     private void waitForAShard(Entry entry) {
-        var block = Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
+        var block =
+                Command.Block.newBuilder().setSequence(entry.getSequence()).setBlocked(Blocked.getDefaultInstance());
         var suspend = Command.Suspend.newBuilder()
                 .setSequence(entry.getSequence())
                 .setAttempts(entry.getAttempts())
                 .setIntents(entry.getIntents());
-        Command.Builder command =
-                random.nextBoolean() ? Command.newBuilder().setBlock(block) : Command.newBuilder().setSuspend(suspend);
+        Command.Builder command = random.nextBoolean()
+                ? Command.newBuilder().setBlock(block)
+                : Command.newBuilder().setSuspend(suspend);
         scheduler.soon(() -> commit(InvocationNumber.of(entry).home(), command));
     }
 

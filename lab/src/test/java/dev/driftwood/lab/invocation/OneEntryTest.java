@@ -1,8 +1,11 @@
 package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.invocation.home.InvocationIds;
+import dev.driftwood.lab.Parallel;
+import dev.driftwood.lab.client.DriftwoodClient;
 import dev.driftwood.lab.client.InvocationReply;
 import dev.driftwood.lab.cluster.ClusterFixture;
 import dev.driftwood.lab.cluster.ClusterSpec;
@@ -13,11 +16,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
-import dev.driftwood.lab.Parallel;
-import dev.driftwood.lab.client.DriftwoodClient;
-import static org.awaitility.Awaitility.await;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -111,7 +111,8 @@ class OneEntryTest {
     @Test
     void anAsyncSendInABurstRunsBeforeItIsAccepted() {
         DriftwoodClient gateway = cluster.nodes().node("c0").client();
-        List<String> outputs = Stream.generate(OneEntryTest::newOutput).limit(32).toList();
+        List<String> outputs =
+                Stream.generate(OneEntryTest::newOutput).limit(32).toList();
 
         await().atMost(TestCluster.PATIENCE).pollInSameThread().until(() -> {
             List<InvocationReply> replies = Parallel.map(
