@@ -7,13 +7,13 @@
 
 #include "io/bytes.h"
 
-enum { ID3V2_HEADER_BYTES = 10, ID3V2_HAS_FOOTER = 0x10, ID3V1_BYTES = 128, ID3V1_EXTENSION_BYTES = 227 };
+enum { ID3V2_HAS_FOOTER = 0x10, ID3V1_EXTENSION_BYTES = 227 };
 enum { APE_FOOTER_BYTES = 32, APE_HAS_HEADER = 0x80, LYRICS_DIGITS = 6, LYRICS_FOOTER_BYTES = 15 };
 enum { TAIL_BYTES = ID3V1_BYTES + ID3V1_EXTENSION_BYTES, MAX_TAGS = 16 };
 
 static bool starts_with(const uint8_t *bytes, const char *signature) { return memcmp(bytes, signature, strlen(signature)) == 0; }
 
-static int64_t id3v2_bytes(const uint8_t *header) {
+int64_t id3v2_bytes(const uint8_t *header) {
   int64_t size = 0;
   for (int i = 6; i < ID3V2_HEADER_BYTES; i++) size = size << 7 | (header[i] & 0x7F);
   return size + ID3V2_HEADER_BYTES * (header[3] >= 4 && header[5] & ID3V2_HAS_FOOTER ? 2 : 1);

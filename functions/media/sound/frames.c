@@ -9,6 +9,7 @@
 
 #include <libavutil/intreadwrite.h>
 
+#include "clip/tags.h"
 #include "io/bytes.h"
 
 enum { FRAME_HEADER_BYTES = 6, LEAST_ADTS_BYTES = 7 };
@@ -79,6 +80,18 @@ static bool is_tag(container *file, int64_t at) {
   reader *source = &file->source;
   return reader_sees(source, at, "ID3") || reader_sees(source, at, "TAG") || reader_sees(source, at, "APETAGEX") ||
          reader_sees(source, at, "LYRICSBEGIN");
+}
+
+// An ID3v2 tag may hold any file, even an MP3, so nothing in it is taken for a frame. An ID3v1 tag may come before it.
+static int64_t pass_tags(container *file, int64_t at) {
+  for (uint8_t header[ID3V2_HEADER_BYTES]; at < file->stream.end;) {
+    container_peek(file, at, header, sizeof header);
+    if (memcmp(header, "ID3", 3) == 0) at += id3v2_bytes(header);
+    else if (memcmp(header, "TAG", 3) == 0 && reader_sees(&file->source, at + ID3V1_BYTES, "ID3")) at += ID3V1_BYTES;
+    else break;
+  }
+  if (at > file->stream.end) reader_fail_truncated(&file->source);
+  return at;
 }
 
 // Where the frame that begins here has an encoder's tag in place of sound, or 0.
@@ -156,7 +169,7 @@ static int find_frame(frames *self, container *file) {
   int64_t at = self->position;
   int bytes = frame_bytes(file, at);
   if (bytes > 0 && at + bytes <= file->stream.end) return bytes;
-  int64_t next = find_frames(file, at + 1);
+  int64_t next = find_frames(file, FFMAX(at + 1, pass_tags(file, at)));
   bool is_end = next >= file->stream.end, is_expected = !self->has_started || is_tag(file, at);
   if (!is_end && !is_expected) container_fail_corrupt(file, "a part of its sound is missing");
   if (is_end && !is_expected && is_cut(self, file)) reader_fail_truncated(&file->source);
