@@ -24,4 +24,4 @@ We read the encoder's padding from its tag ourselves.
 
 ## What was tried against it
 
-A second reader put 20 kinds of tag, junk and damage around seven recordings, and found that frames within a tag were played (journal 532). A second recording whose beginning is lost passes, as it would alone.
+A second reader put 20 kinds of tag, junk and damage around seven recordings, and found that [frames within a tag were played](532-frames-within-a-tag-were-played.md). A second recording whose beginning is lost passes, as it would alone.

@@ -25,4 +25,4 @@ None that we saw.
 
 ## What was tried against it
 
-A second reader cut, zeroed, shortened or lengthened seven recordings at 420 random places. Eight more are refused than before. One that had a piece cut out newly passes.
+A second reader cut, zeroed, shortened or lengthened seven recordings at 420 random places. Seven more are refused than before. One that had a piece cut out newly passes.
