@@ -262,7 +262,8 @@ class TranscodeTest {
     @Test
     void framesWithinATagAreNotPlayed() {
         bench.ffmpeg("-t 3 -i tune.wav -b:a 320k -ar 32000 -write_xing 0 -id3v2_version 0 frames.mp3");
-        bench.shell("(cat frames.mp3; printf 'ID3\\3\\0\\0\\0\\1\\0\\0'; head -c 16384 frames.mp3; cat frames.mp3) >joined");
+        bench.shell(
+                "(cat frames.mp3; printf 'ID3\\3\\0\\0\\0\\1\\0\\0'; head -c 16384 frames.mp3; cat frames.mp3) >joined");
 
         assertThat(transcode("joined", "'output': 'b/out.mp3'"))
                 .isEqualTo(2 * transcode("frames.mp3", "'output': 'b/out.mp3'"));
