@@ -24,3 +24,5 @@ On a node whose budget is full, a task can be run again. After three such losses
 ## What was tried against it
 
 A second reader found no visible effect of a second run, since tasks only read, and no deadlock, since a parent that waits for room is evicted like any other waiter. An attempt that loses one task's result three times does count among the five, although memory was the cause. No run has shown that.
+
+`BigHeapTest` passed with all its nodes on one core beside three busy loops. A heap that waits 8 s is evicted and excused, so only an invocation's 22 s limit that test.
