@@ -12,11 +12,14 @@ import dev.driftwood.cluster.consensus.wire.RecallRequest;
 import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.consensus.wire.Testify;
 import dev.driftwood.cluster.consensus.wire.Witnessed;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +57,57 @@ class OutdatedVotersTest {
             assertThat(isFresh(original)).isFalse();
             assertThat(isFresh(peer)).isFalse();
         }
+    }
+
+    /** Node 0 leads. A copy could have been cleared by nodes 2 and 3 alone, and have waited for the lease to end. */
+    @ParameterizedTest
+    @CsvSource({"0,1", "1,0"})
+    void itConfirmsNoReadWithAPeerThatHasHeardNothingOnceItsLeaseHasEnded(int copied, int uninformed) throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            cluster.spreadShardsOverFourNodes();
+            cluster.settle();
+            Node original = cluster.node(copied);
+            Node peer = cluster.node(uninformed);
+            original.save("first");
+            cluster.runUntil(() -> isFresh(original) && isFresh(peer));
+            refuse(cluster.node(2), barrierCall("raft.term"));
+            refuse(cluster.node(2), barrierCall("raft.barrier"));
+
+            endLeaseOf(original, cluster, List.of(cluster.node(2), cluster.node(3)));
+
+            assertThat(isFresh(original)).isFalse();
+            assertThat(isFresh(peer)).isFalse();
+        }
+    }
+
+    /** Nobody would ever depose it. */
+    @Test
+    void aSoleVoterConfirmsNoReadOnceItsLeaseHasEnded() throws Exception {
+        try (var cluster = new TestCluster(folder, 1)) {
+            Node original = cluster.node(0);
+            Node witness = cluster.startAnother();
+            witness.holdsItsFiles = false;
+            cluster.want(original, witness);
+            cluster.runUntil(() -> original.witnesses().contains(witness.id()));
+            original.save("first");
+            cluster.runUntil(() -> isFresh(original));
+
+            endLeaseOf(original, cluster, List.of(witness));
+
+            assertThat(isFresh(original)).isFalse();
+        }
+    }
+
+    private static void endLeaseOf(Node node, TestCluster cluster, List<Node> outOfReach) {
+        String subject = node.id().toString();
+        outOfReach.forEach(witness -> witness.tap(TESTIFY, (request, caller, real) -> {
+            if (request.getTestimony().getSubject().equals(subject)) {
+                throw new CallFailed.Refused("cut off");
+            }
+            return real.handle(request, caller);
+        }));
+        Deadline ended = Deadline.after(WitnessProtocol.LEASE);
+        cluster.runUntil(ended::hasPassed);
     }
 
     private static boolean isFresh(Node node) {

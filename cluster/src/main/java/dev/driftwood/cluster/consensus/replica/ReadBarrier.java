@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Makes a read at any replica linearizable: Raft's read index, with no lease and no clock. Ratis has its own, but it
+ * Makes a read at any replica linearizable: Raft's read index, with no leader's lease. Ratis has its own, but it
  * skips the round trip while the commit index stands still, so a deposed leader would answer from the past.
  *
  * <p>Why this is safe. Take a write that was saved before a read arrived. The leader's commit index, read after the
@@ -29,7 +29,8 @@ import java.util.Set;
  * before the arrival, and terms never fall. So it is enough that a majority is seen, after the arrival, in no later
  * term. The follower that asks is one of them, so in a group of three any read costs one round trip. {@link
  * RequestCoalescer} sees to it that a round serves only reads that arrived before it began. A voter's term says nothing
- * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it. Nor does it after a revival,
+ * once a copy of its disk has been started elsewhere, so whoever knows of that does not count it. Nor does the voter
+ * itself, unless its lease or these same calls show that no copy has voted. That is the only use of a clock. A term also says nothing after a revival,
  * which takes the lead without a majority, so a revived replica tells it to no leader from before.
  */
 final class ReadBarrier {
@@ -72,7 +73,7 @@ final class ReadBarrier {
     Barrier tellTerm(NodeId leader, BarrierRequest request) throws CallFailed.Refused {
         host.witnesses().checkNotOutdated(leader, request.getGeneration());
         raft.checkNotOutlived(request.getLastIndex());
-        return answer(raft.latestPossibleTerm()).build();
+        return answer(termToTell(leader)).build();
     }
 
     /** Answers a follower. */
@@ -145,7 +146,7 @@ final class ReadBarrier {
         Map<NodeId, Long> terms = Poll.<NodeId, Long>of(others, voter -> termOf(voter, deadline))
                 .await(answers -> isMajority(electorates, term, answers), deadline);
         seconder = terms.keySet().stream()
-                .filter(voter -> isMajority(electorates, term, Map.of(voter, term)))
+                .filter(voter -> isMajority(electorates, term, Map.of(voter, terms.getOrDefault(voter, term))))
                 .findAny();
         return isMajority(electorates, term, terms);
     }
@@ -167,7 +168,7 @@ final class ReadBarrier {
     private Barrier ask(NodeId peer, Rpc<BarrierRequest, Barrier> rpc, Deadline deadline) throws CallFailed {
         var request = BarrierRequest.newBuilder()
                 .setGroup(group.value())
-                .setTerm(raft.latestPossibleTerm())
+                .setTerm(termToTell(peer))
                 .setLastIndex(raft.end().index())
                 .setGeneration(host.witnesses().generation());
         Barrier answer = host.transport().call(peer, rpc, request.build(), deadline);
@@ -175,17 +176,24 @@ final class ReadBarrier {
         return answer;
     }
 
+    private long termToTell(NodeId peer) {
+        return host.witnesses().isOnlyCopy(Set.of(peer)) ? raft.latestPossibleTerm() : Long.MAX_VALUE;
+    }
+
     private Barrier.Builder answer(long term) {
         return Barrier.newBuilder().setTerm(term).setGeneration(host.witnesses().generation());
     }
 
     private boolean isMajority(List<Set<NodeId>> electorates, long term, Map<NodeId, Long> termsSeen) {
-        var loyal = new HashSet<>(Set.of(host.self()));
+        var loyal = new HashSet<NodeId>();
         termsSeen.forEach((voter, seen) -> {
             if (seen <= term) {
                 loyal.add(voter);
             }
         });
+        if (host.witnesses().isOnlyCopy(loyal)) {
+            loyal.add(host.self());
+        }
         return electorates.stream().allMatch(voters -> isMajorityOf(voters, loyal));
     }
 

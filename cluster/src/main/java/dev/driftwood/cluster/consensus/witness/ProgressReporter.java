@@ -187,6 +187,10 @@ final class ProgressReporter {
         return leaseEnd - node.nanoTime() > 0;
     }
 
+    synchronized boolean isWriteQuorum(Set<NodeId> nodes) {
+        return configuration.isWriteQuorum(nodes::contains, goneForGood.get());
+    }
+
     synchronized Optional<WitnessWait> waitingFor() {
         if (isVouchedFor() || configuration.isWriteQuorum(this::isReachable, goneForGood.get())) {
             return Optional.empty();

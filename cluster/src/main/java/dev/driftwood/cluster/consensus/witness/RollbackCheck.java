@@ -45,12 +45,18 @@ import java.util.stream.Stream;
  * must be as new as the answerers' maps, since the disk's own is as old as the disk. If that map has nobody
  * else in it, the disk may be from before the cluster grew, and every seed must answer. If it has no seeds either, and
  * is seen to be a copy, nobody can clear it but a member who calls, or an operator.
+ *
+ * <p>The disk may be a copy of one that is still running. That one can complete no round once enough witnesses have answered, but
+ * while its lease lasts it can confirm reads with a peer that has not, or alone if it is a sole voter. So the verdict is then held back for as long.
  */
 final class RollbackCheck {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** How long peers and spare witnesses are given once there are enough answers. They may know more. */
     private static final Duration STRAGGLERS_WAIT = Duration.ofSeconds(1);
+
+    /** The other machine's clock may be up to 5% slower. */
+    private static final Duration LONGEST_LEASE = WitnessProtocol.LEASE.plus(WitnessProtocol.LEASE.dividedBy(19));
 
     sealed interface Verdict {}
 
@@ -82,6 +88,8 @@ final class RollbackCheck {
         }
     }
 
+    private record HeldBack(Cleared verdict, long until) {}
+
     private final WitnessEnvironment node;
     private final long counter;
     private final WitnessQuorum named;
@@ -96,6 +104,7 @@ final class RollbackCheck {
     private final boolean mayBeClearedByPeers;
     private final Set<NodeId> replaced = ConcurrentHashMap.newKeySet();
     private volatile Set<NodeId> goneForGood = Set.of();
+    private volatile Optional<HeldBack> heldBack = Optional.empty();
 
     /** A generation shuts out every other copy of the disk, which an old backup must not do to the node that is running. */
     private volatile boolean showsGeneration;
@@ -161,10 +170,23 @@ final class RollbackCheck {
         return excusesNobody(answers, quorums)
                 ? List.of()
                 : peersIn(map)
-                        .filter(peer -> !answered.contains(peer))
-                        .filter(peer ->
-                                !goneForGood.contains(peer) && !replaced.contains(peer) && !hasSuccessor(peer, map))
+                        .filter(peer -> !answered.contains(peer) && !isGone(peer, map))
                         .toList();
+    }
+
+    private boolean isGone(NodeId peer, ClusterMap map) {
+        return goneForGood.contains(peer) || replaced.contains(peer) || hasSuccessor(peer, map);
+    }
+
+    /** Whether another copy of this disk, and those who have not answered, could be a majority of some group. */
+    private boolean leavesAnotherMajority(Collection<Recollection> answers, ClusterMap map) {
+        Set<NodeId> answered = answerers(answers);
+        Stream<NodeId> voters = found.values().stream()
+                .flatMap(own -> own.getVotersList().stream())
+                .map(NodeId::parse);
+        return found.values().stream().anyMatch(own -> own.getVotersCount() == 1)
+                || Stream.concat(peersIn(map), voters)
+                        .anyMatch(peer -> !peer.equals(node.self()) && !answered.contains(peer) && !isGone(peer, map));
     }
 
     private boolean excusesNobody(Collection<Recollection> answers, List<WitnessQuorum> quorums) {
@@ -231,14 +253,16 @@ final class RollbackCheck {
             return new Provisional();
         }
         if (suffices) {
-            var promised = new ArrayList<Progress>();
-            answers.values().forEach(answer -> promised.addAll(answer.getPromisedList()));
-            if (!excusesNobody(answers.values(), quorums)) {
-                found.keySet()
-                        .forEach(group ->
-                                promised.add(floorOf(group, answers.values()).asPromise(group)));
+            Cleared cleared = clearanceBy(answers.values(), quorums);
+            if (!mayBeClearedByPeers || !leavesAnotherMajority(answers.values(), map)) {
+                return cleared;
             }
-            return new Cleared(promised, answers.values().stream().anyMatch(Recollection::getWasRestored));
+            long until = heldBack.map(HeldBack::until).orElse(node.nanoTime() + LONGEST_LEASE.toNanos());
+            heldBack = Optional.of(new HeldBack(cleared, until));
+        }
+        Optional<HeldBack> due = heldBack.filter(held -> held.until() - node.nanoTime() <= 0);
+        if (due.isPresent()) {
+            return due.get().verdict();
         }
         answers.forEach(this::noteIfReplaced);
         var silent = new TreeSet<NodeId>();
@@ -251,6 +275,15 @@ final class RollbackCheck {
         }
         clearable.forEach(own -> clearedByPeers.putIfAbsent(own.getGroup(), floorOf(own.getGroup(), answers.values())));
         return new Undecided(List.copyOf(silent), Map.copyOf(clearedByPeers));
+    }
+
+    private Cleared clearanceBy(Collection<Recollection> answers, List<WitnessQuorum> quorums) {
+        var promised = new ArrayList<Progress>();
+        answers.forEach(answer -> promised.addAll(answer.getPromisedList()));
+        if (!excusesNobody(answers, quorums)) {
+            found.keySet().forEach(group -> promised.add(floorOf(group, answers).asPromise(group)));
+        }
+        return new Cleared(promised, answers.stream().anyMatch(Recollection::getWasRestored));
     }
 
     private List<NodeId> silentSeeds(Map<NodeId, Recollection> answers, List<WitnessQuorum> quorums) {

@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * None of this depends on which nodes the witnesses are, on the map being fresh, or on any clock.
  *
  * <p>A disk whose last confirmed round began within the {@link #LEASE} is <em>vouched for</em>. One that is not falls
- * silent, so that it neither leads a group in which it could commit nothing, nor goes on beside a later copy.
+ * silent, so that it neither leads a group in which it could commit nothing, nor goes on beside a later copy. Reads need no
+ * round, so a start that some peer has not heard of waits until the lease of any other copy has ended. Only that takes clocks to run at about the same rate.
  *
  * <p><b>What it costs the shards.</b> A round needs only two witnesses, or three in a large cluster, out of many. No fault
  * stops a round while the nodes that can still reach one another have a majority of every shard. Nor does any other fault
@@ -145,6 +146,15 @@ public final class WitnessProtocol {
     /** Whether a recent round has been confirmed. */
     public boolean isVouchedFor() {
         return reporter.isVouchedFor();
+    }
+
+    /**
+     * Whether no copy of this disk can have voted on another machine.
+     *
+     * @param asked nodes that are about to check its generation, or have just done so
+     */
+    public boolean isOnlyCopy(Set<NodeId> asked) {
+        return reporter.isVouchedFor() || reporter.isWriteQuorum(asked);
     }
 
     /** False of a compute node, which promises nothing and so has nothing to forget. It is never vouched for. */

@@ -105,6 +105,10 @@ public final class Witnesses implements AutoCloseable {
         return protocol.isVouchedFor() && node.isOpen();
     }
 
+    public boolean isOnlyCopy(Set<NodeId> asked) {
+        return protocol.isOnlyCopy(asked) && node.isOpen();
+    }
+
     /** It waits a little for a round, as is needed after a pause. */
     public boolean awaitVouchedFor() {
         if (isVouchedFor()) {

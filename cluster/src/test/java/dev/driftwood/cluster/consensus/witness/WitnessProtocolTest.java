@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +204,27 @@ class WitnessProtocolTest {
                 .as("the absent must still be able to judge it")
                 .isEqualTo(counter);
         assertThat(restart(List.of(own)).isCleared(group)).isFalse();
+    }
+
+    /** The disk may be a copy, and its original may be confirming reads with the silent peer, or alone. */
+    @ParameterizedTest
+    @CsvSource({"3,1,true", "1,-1,true", "3,-1,false"})
+    void aRebootWaitsForTheLeaseOfAnotherCopyOnlyIfThatCouldHaveAMajority(int voters, int silent, boolean waits) {
+        node.map = Members.founded(6, 6);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        Progress.Builder own = acknowledged(5).toBuilder();
+        IntStream.range(0, voters).forEach(voter -> own.addVoters(nodeId(voter).toString()));
+        node.isReachable = peer -> silent < 0 || !peer.equals(nodeId(silent));
+
+        WitnessProtocol rebooted = reboot(List.of(own.build()));
+        runWhile(() -> node.generationShown == 0);
+        node.runFor(WitnessProtocol.LEASE);
+        assertThat(rebooted.isCleared(GroupId.of(1))).isEqualTo(!waits);
+
+        node.isReachable = _ -> false;
+        node.runFor(A_WHILE);
+        assertThat(rebooted.isCleared()).as("the answers that it had still count").isTrue();
     }
 
     @Test
@@ -439,6 +461,8 @@ class WitnessProtocolTest {
         node.runFor(Duration.ofSeconds(seconds));
 
         WitnessProtocol restarted = reboot(List.of());
+        node.runFor(WitnessProtocol.LEASE);
+        assertThat(restarted.isVouchedFor()).as("another copy may still read with that rack").isFalse();
         node.runFor(A_WHILE);
         assertThat(restarted.isVouchedFor()).isEqualTo(starts);
 
