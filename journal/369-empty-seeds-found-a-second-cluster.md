@@ -24,3 +24,7 @@ and is expected to fail. The unit was not run under systemd.
 ## Cost
 
 One small file, and one field in a knock's reply. To reuse the seeds of a larger cluster for a new one, delete that file too. A node that cannot write it logs a warning.
+
+## What was tried against it
+
+A second reader checked by reading that a read-only folder gives only the warning, and that the lab keeps the mark in the node's own folder, which goes with the cluster's.

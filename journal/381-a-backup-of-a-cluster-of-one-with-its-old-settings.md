@@ -25,3 +25,7 @@ its witnesses, and is listed with that. An operator who prefers the wait can nam
 ## Cost
 
 A cluster of one whose folder was moved to another machine, or given another owner before a reboot, needs `trust` once. One `stat` a second, and two fields in the ledger.
+
+## What was tried against it
+
+A second reader wrote a ledger on ext4 with and without times of birth, on tmpfs and on overlayfs, and remounted those that can be. The mark always fitted, and without a time of birth it is the inode alone. A `chown` to the same owner, on a stopped node, counts as a copy. That cannot be told from files that were written over with their old times, so the guide now warns of it.

@@ -23,3 +23,7 @@ The limit on the commit that an append tells of has no test, since Ratis repeats
 ## Cost
 
 A write waits for the same round as before. After a restart, a sole voter replays its log only once it has been cleared. Neither was measured.
+
+## What was tried against it
+
+A second reader traced closing, a revival, a split, a replay after a reboot and a refused write, and found no wait that closing does not end. That was by reading.

@@ -23,3 +23,7 @@ The case in `WitnessLimitsTest` now keeps the ledger's file, as an image would, 
 ## Cost
 
 Nodes that start together on copied folders need every node, where they could do without one.
+
+## What was tried against it
+
+A second reader looked for copies that wait for each other for ever. They do only if one of them also has an emptied replica, which could hide a lost write. That was by reading.

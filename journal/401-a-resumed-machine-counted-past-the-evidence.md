@@ -23,3 +23,7 @@ need no round: see [entry 158](158-what-cannot-be-told-apart.md).
 ## Cost
 
 About 20 bytes in each testimony.
+
+## What was tried against it
+
+A second reader looked for an honest run that is accused, with late, repeated and relayed testimonies. Each round is testified to once, and the confirmed round never falls, so none was found by reading.

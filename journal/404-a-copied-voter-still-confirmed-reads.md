@@ -13,8 +13,7 @@ Votes and appends carry their disk's [generation](150-a-recent-copy-passed-witho
 
 They do, both ways, and a node that knows of a later generation neither answers nor counts the earlier one. In a cluster of three, a copy is cleared only once both peers know.
 
-In a larger one it may start without one peer, as after a power cut. That peer and the first machine are then in the position of [a resumed machine](158-what-cannot-be-told-apart.md) and a peer that heard nothing.
-Only a round for every read, or a wait on the clock after every such start, would stop them. Neither was tried, and that history has no test of its own.
+In a larger one it may start without one peer, as after a power cut. [Entry 560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) mends that.
 
 ## Test
 
@@ -23,3 +22,7 @@ Only a round for every read, or a wait on the clock after every such start, woul
 ## Cost
 
 One number in each of those calls and replies.
+
+## What was tried against it
+
+A second reader found that a sole voter's original, which nobody deposes, would have answered for ever and not for seconds. Entry 560 covers it.
