@@ -125,7 +125,7 @@ class WitnessLimitsTest {
         }
     }
 
-    /** With three nodes, the restored two may have saved a write of which the third has heard nothing. */
+    /** Only their machines, which have not rebooted, know that the restored two saved nothing without the third. */
     @Test
     @ExpectedToFail(issue = "Restoring two holders of a shard stops it until it is revived", with = "a majority serves")
     void aShardServesAfterTwoOfItsHoldersWereRestoredIfNothingWasWrittenSince() throws Exception {
@@ -141,6 +141,30 @@ class WitnessLimitsTest {
             restored.forEach(Node::stop);
             for (Node node : restored) {
                 restore(node, folder.resolve("copy-" + node.id()));
+                node.start();
+            }
+
+            assertServes(cluster.node(0));
+        }
+    }
+
+    /** The fourth node and the third holder know all that the restored two have promised. */
+    @Test
+    @ExpectedToFail(issue = "Restoring two holders of a shard stops it until it is revived", with = "a majority serves")
+    void aShardOfFourNodesServesAfterTwoOfItsHoldersRebootedOnBackups() throws Exception {
+        try (var cluster = fourNodes()) {
+            List<Node> restored = List.of(cluster.node(1), cluster.node(2));
+            cluster.node(0).save("first");
+            for (Node node : restored) {
+                node.stop();
+                copy(node.folder, folder.resolve("copy-" + node.id()));
+                cluster.runUntil(node.start().groups()::isReady);
+            }
+            for (Node node : restored) {
+                node.powerOff();
+            }
+            for (Node node : restored) {
+                RebootsTest.restore(node, folder.resolve("copy-" + node.id()));
                 node.start();
             }
 
