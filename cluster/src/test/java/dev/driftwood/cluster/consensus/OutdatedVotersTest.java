@@ -88,7 +88,10 @@ class OutdatedVotersTest {
             Node witness = cluster.startAnother();
             witness.holdsItsFiles = false;
             cluster.want(original, witness);
-            cluster.runUntil(() -> original.witnesses().contains(witness.id()));
+            cluster.runUntil(() -> original.witnesses().contains(witness.id())
+                    && witness.replica()
+                            .filter(replica -> replica.context().roster().names(witness.id()))
+                            .isPresent());
             original.save("first");
             cluster.runUntil(() -> isFresh(original));
 
