@@ -224,7 +224,9 @@ class WitnessProtocolTest {
 
         node.isReachable = _ -> false;
         node.runFor(A_WHILE);
-        assertThat(rebooted.isCleared()).as("the answers that it had still count").isTrue();
+        assertThat(rebooted.isCleared())
+                .as("the answers that it had still count")
+                .isTrue();
     }
 
     @Test
@@ -462,7 +464,9 @@ class WitnessProtocolTest {
 
         WitnessProtocol restarted = reboot(List.of());
         node.runFor(WitnessProtocol.LEASE);
-        assertThat(restarted.isVouchedFor()).as("another copy may still read with that rack").isFalse();
+        assertThat(restarted.isVouchedFor())
+                .as("another copy may still read with that rack")
+                .isFalse();
         node.runFor(A_WHILE);
         assertThat(restarted.isVouchedFor()).isEqualTo(starts);
 
