@@ -117,9 +117,7 @@ final class StoreRig implements AutoCloseable {
         Path dir = Files.createDirectory(folder.resolve(id.name()));
         var meters = new SimpleMeterRegistry();
         var maps = new MapCache(dir);
-        var anyPort = new Address("127.0.0.1", 0);
-        var secret = new Secret("a secret that only this test knows");
-        var transport = new Transport(id, new Transport.Settings(anyPort, anyPort, secret, 64 * MIB), maps, meters);
+        var transport = transport(id, maps, meters);
         var groups = log.new View(id);
         Duration brief = Duration.ofSeconds(1);
         var settings = new StoreSettings(
@@ -136,6 +134,20 @@ final class StoreRig implements AutoCloseable {
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
         return nodes.getLast();
+    }
+
+    /** A member that answers only what the test has it serve. The test closes it. */
+    Transport addScripted(String rack) throws IOException {
+        NodeId id = nextId();
+        var transport = transport(id, new MapCache(Files.createDirectory(folder.resolve(id.name()))), new SimpleMeterRegistry());
+        members.add(new Member(id, Role.STORAGE, rack, transport.address()));
+        return transport;
+    }
+
+    private static Transport transport(NodeId id, MapCache maps, MeterRegistry meters) throws IOException {
+        var anyPort = new Address("127.0.0.1", 0);
+        var secret = new Secret("a secret that only this test knows");
+        return new Transport(id, new Transport.Settings(anyPort, anyPort, secret, 64 * MIB), maps, meters);
     }
 
     /** A member that takes connections and says nothing, as a paused process does. */

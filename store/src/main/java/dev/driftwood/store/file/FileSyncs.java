@@ -40,6 +40,10 @@ final class FileSyncs {
         return new FileSyncs(window, true);
     }
 
+    long stepsEnded() {
+        return window.stepsEnded();
+    }
+
     /** Call with each range that was written. */
     void syncIfDue(Path path, long position, int length) throws IOException {
         long end = position + length;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -56,6 +57,7 @@ public final class Shelf {
     private final Path copies;
     private final DiskSpace space;
     private final FileSyncs syncs = new FileSyncs();
+    private final AtomicLongArray stepsCheckedUnderLock = new AtomicLongArray(SEAL_LOCKS);
     private final Prefetcher prefetcher = new Prefetcher(new DiskScheduler(
             Executors.newCachedThreadPool(
                     Thread.ofPlatform().name("disk-", 0).daemon().factory()),
@@ -168,6 +170,11 @@ public final class Shelf {
     /** Makes a finished draft a durable file, unless a sound one is here already. The draft stays readable. */
     public void seal(StoredFile file, Draft draft) throws IOException {
         install(file, Files.createLink(unusedPath(), draft.path()), draft.syncs());
+    }
+
+    /** A count that grows while the disk checks or syncs this file, or one that it has to wait for. It never blocks. */
+    public long progressTowards(Ticket ticket) {
+        return stepsCheckedUnderLock.get(sealLockNumberOf(ticket)) + syncs.stepsEnded();
     }
 
     /** Whether the file is here and every byte of it passes. If so, it is also durable when this returns. */
@@ -339,7 +346,11 @@ public final class Shelf {
     }
 
     ReentrantLock sealLockOf(Ticket ticket) {
-        return sealLocks.get(Math.floorMod(ticket.getNonce(), SEAL_LOCKS));
+        return sealLocks.get(sealLockNumberOf(ticket));
+    }
+
+    private static int sealLockNumberOf(Ticket ticket) {
+        return Math.floorMod(ticket.getNonce(), SEAL_LOCKS);
     }
 
     private void syncFolders(Ticket file) throws IOException {
@@ -372,7 +383,10 @@ public final class Shelf {
     private void verify(Path path, StoredFile file, LongSupplier since) throws IOException {
         try (CheckedFile checked = new CheckedFile(path, file, prefetcher, since)) {
             checked.verifyFooter();
-            checked.verify(0, file.getSize());
+            for (long at = 0; at < file.getSize(); at += CheckedFile.STEP_BYTES) {
+                checked.verify(at, Math.min(CheckedFile.STEP_BYTES, file.getSize() - at));
+                stepsCheckedUnderLock.incrementAndGet(sealLockNumberOf(file.getTicket()));
+            }
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -28,7 +29,9 @@ final class SyncWindow {
     private static final long TARGET_NANOS = Duration.ofMillis(150).toNanos();
 
     private static final long NARROWEST_BYTES = 16 << 10;
-    private static final long WIDEST_BYTES = 256 << 20;
+
+    /** A disk that turns out to be slow must still end a step before its uploads take it for stalled. */
+    private static final long WIDEST_BYTES = 16 << 20;
 
     private static final long LATER_FOR_EACH_BYTE_NANOS = 1000;
     private static final long LATER_IN_BACKGROUND_NANOS = Duration.ofSeconds(30).toNanos();
@@ -48,6 +51,7 @@ final class SyncWindow {
     private final Queue<Step> atTheDisk = new ArrayDeque<>();
     private long bytesAtTheDisk;
     private long window = WIDEST_BYTES;
+    private final AtomicLong stepsEnded = new AtomicLong();
 
     /** What the disk takes for a sync of next to nothing, which no narrower window would shorten. */
     private long latencyNanos;
@@ -90,6 +94,11 @@ final class SyncWindow {
         }
     }
 
+    /** Each brings the turn of every waiting file nearer. */
+    long stepsEnded() {
+        return stepsEnded.get();
+    }
+
     private Step begin(long rank, long bytesLeft, Optional<Deadline> deadline) throws DiskTooSlowException {
         var waiter = new Waiter(rank, lock.newCondition());
         waiting.add(waiter);
@@ -123,6 +132,7 @@ final class SyncWindow {
     }
 
     private void end(Step step) {
+        stepsEnded.incrementAndGet();
         atTheDisk.remove(step);
         bytesAtTheDisk -= step.bytes();
         long took = Math.max(1, nanoTime.getAsLong() - step.beganAt());

@@ -18,12 +18,14 @@ import dev.driftwood.store.file.Losses;
 import dev.driftwood.store.file.Shelf;
 import dev.driftwood.store.meter.Count;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.wire.DiskProgress;
 import dev.driftwood.store.wire.FileReply;
 import dev.driftwood.store.wire.FileReply.Status;
 import dev.driftwood.store.wire.PullRange;
 import dev.driftwood.store.wire.PushChunk;
 import dev.driftwood.store.wire.SealFile;
 import dev.driftwood.store.wire.StoredFile;
+import dev.driftwood.store.wire.Ticket;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -44,6 +46,8 @@ public final class FileService {
             Rpc.of("file.push", Lane.BULK, PushChunk.parser(), FileReply.parser());
     public static final Rpc<SealFile, FileReply> SEAL =
             Rpc.of("file.seal", Lane.BULK, SealFile.parser(), FileReply.parser());
+    public static final Rpc<Ticket, DiskProgress> PROGRESS =
+            Rpc.of("file.progress", Lane.CONTROL, Ticket.parser(), DiskProgress.parser());
     static final Rpc<StoredFile, FileReply> SEEK =
             Rpc.of("file.seek", Lane.BULK, StoredFile.parser(), FileReply.parser());
     static final Rpc<PullRange, FileReply> PULL =
@@ -77,6 +81,7 @@ public final class FileService {
     public void serveOn(Transport transport) {
         transport.serveParcels(PUSH, (chunk, _) -> Parcel.of(reply(push(chunk))));
         transport.serve(SEAL, (request, _) -> reply(seal(request)));
+        transport.serve(PROGRESS, (ticket, _) -> DiskProgress.newBuilder().setSteps(shelf.progressTowards(ticket)).build());
         transport.serve(SEEK, (file, _) -> reply(shelf.isAbsent(file) ? Status.ABSENT : Status.DONE));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
     }

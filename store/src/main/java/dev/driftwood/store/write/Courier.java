@@ -10,8 +10,8 @@ import java.time.Duration;
 
 /** A thread that carries one upload to one holder, through any failure, until the file is sealed or it is stopped. */
 final class Courier {
-    /** Nobody waits for one courier, so it can afford to outwait a congested link. */
-    private static final Duration CALL_PATIENCE = Duration.ofSeconds(30);
+    /** Nobody waits for one courier, so it can afford to outwait a congested link or a disk's queue. */
+    private static final Duration CALL_PATIENCE = Duration.ofMinutes(5);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
@@ -27,6 +27,7 @@ final class Courier {
     private volatile long delivered;
     private volatile boolean sealed;
     private volatile boolean diskFull;
+    private volatile boolean hasFailedSinceItAdvanced;
     private volatile boolean persistent = true;
     private volatile String trouble = "no answer yet";
     private long furthest;
@@ -57,6 +58,15 @@ final class Courier {
 
     boolean metFullDisk() {
         return diskFull;
+    }
+
+    /** Whether only its holder's queues keep it. One that goes round in circles gains nothing from a disk that moves. */
+    boolean isOnlyWaiting() {
+        return !hasFailedSinceItAdvanced;
+    }
+
+    long progressOfItsDisk(Deadline deadline) throws CallFailed {
+        return destination.progress(ticket, deadline);
     }
 
     /** Makes its next failure its last. */
@@ -93,7 +103,11 @@ final class Courier {
             }
             trouble = diskFull ? "its disk is full" : "what it received was incomplete";
             sealed = status == Status.DONE;
+            hasFailedSinceItAdvanced = !sealed;
         } catch (IOException | CallFailed failure) {
+            if (!(failure instanceof CallFailed.Refused refusal && refusal.isBusy())) {
+                hasFailedSinceItAdvanced = true;
+            }
             trouble = String.valueOf(failure.getMessage());
         }
         return sealed;
@@ -119,6 +133,7 @@ final class Courier {
             diskFull = false;
             if (delivered > furthest) {
                 furthest = delivered;
+                hasFailedSinceItAdvanced = false;
                 patience.noteProgress(from + waiting, Duration.ZERO);
             }
             spool.signal();

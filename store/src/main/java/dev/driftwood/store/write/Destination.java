@@ -20,13 +20,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
-/** One holder's disk, as a courier sees it. Both calls may be repeated. */
+/** One holder's disk, as a courier sees it. All calls may be repeated. */
 sealed interface Destination {
     Status push(Spool spool, Ticket ticket, long position, int length, Deadline deadline)
             throws IOException, CallFailed;
 
     /** {@code DONE} means that the whole file has passed its checksums there, and is synced. */
     Status seal(Spool spool, StoredFile file, Deadline deadline) throws IOException, CallFailed;
+
+    /** See {@link Shelf#progressTowards}. */
+    long progress(Ticket ticket, Deadline deadline) throws CallFailed;
 
     /** This node. The draft becomes the file, so nothing is copied. */
     record Here(Shelf shelf, Custody custody) implements Destination {
@@ -50,6 +53,11 @@ sealed interface Destination {
             custody.claim(file.getTicket());
             shelf.seal(file, draft.get());
             return Status.DONE;
+        }
+
+        @Override
+        public long progress(Ticket ticket, Deadline deadline) {
+            return shelf.progressTowards(ticket);
         }
     }
 
@@ -78,6 +86,11 @@ sealed interface Destination {
         public Status seal(Spool spool, StoredFile file, Deadline deadline) throws CallFailed {
             SealFile request = SealFile.newBuilder().setFile(file).build();
             return transport.call(holder, FileService.SEAL, request, deadline).getStatus();
+        }
+
+        @Override
+        public long progress(Ticket ticket, Deadline deadline) throws CallFailed {
+            return transport.call(holder, FileService.PROGRESS, ticket, deadline).getSteps();
         }
     }
 }

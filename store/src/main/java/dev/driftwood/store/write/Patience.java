@@ -48,6 +48,11 @@ final class Patience {
                 longest -> deadline = new Deadline(deadline.nanoTime() + spent.toNanos()).atMost(longest));
     }
 
+    /** Whether each sign of progress starts the time again for a file of this size. */
+    boolean isRenewable(long fileBytes) {
+        return longestStandstill.isPresent() && fileBytes > MEDIUM_FILE_BYTES;
+    }
+
     /** @param quiet how long the next step will show no progress even when all is well */
     synchronized void noteProgress(long fileBytes, Duration quiet) {
         long now = System.nanoTime();
@@ -59,7 +64,7 @@ final class Patience {
         }
         movedAt = now;
         longestStandstill
-                .filter(_ -> fileBytes > MEDIUM_FILE_BYTES)
+                .filter(_ -> isRenewable(fileBytes))
                 .map(longest -> Deadline.after(longest.plus(quiet)))
                 .filter(later -> later.nanoTime() - deadline.nanoTime() > 0)
                 .ifPresent(later -> deadline = later);

@@ -4,6 +4,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.store.file.DiskFullException;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.Shards;
@@ -13,6 +14,7 @@ import dev.driftwood.store.wire.Ticket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -125,6 +127,7 @@ final class Upload implements AutoCloseable {
     }
 
     private void awaitQuorum(Predicate<Courier> done) {
+        Map<Courier, Long> progress = Map.of();
         while (!hasQuorum(done)) {
             if (isOutOfRoom()) {
                 throw new StoreException.DiskFull(
@@ -137,8 +140,35 @@ final class Upload implements AutoCloseable {
             Deadline check = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
             if (!spool.await(() -> hasQuorum(done) || isOutOfRoom(), check)) {
                 checkRoster();
+                progress = checkDisks(done, progress);
             }
         }
+    }
+
+    /**
+     * A holder takes no chunk while it syncs or checks the file, and among many uploads that can take long. It is no standstill
+     * while the disks of a quorum get on with it.
+     *
+     * @return what to compare with the next time
+     */
+    private Map<Courier, Long> checkDisks(Predicate<Courier> done, Map<Courier, Long> before) {
+        if (!patience.isRenewable(size())) {
+            return before;
+        }
+        List<Courier> waiting = couriers.values().stream()
+                .filter(done.negate().and(Courier::isOnlyWaiting))
+                .toList();
+        Deadline deadline = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
+        Map<Courier, Long> now = Poll.<Courier, Long>of(waiting, courier -> courier.progressOfItsDisk(deadline))
+                .await(_ -> false, deadline);
+        if (hasQuorum(done.or(courier -> now.getOrDefault(courier, 0L) > before.getOrDefault(courier, Long.MAX_VALUE)))) {
+            patience.noteProgress(size(), Duration.ZERO);
+            return now;
+        }
+        // The disks need not all move in the same second.
+        var earliest = new HashMap<>(now);
+        earliest.putAll(before);
+        return earliest;
     }
 
     private void checkRoster() {

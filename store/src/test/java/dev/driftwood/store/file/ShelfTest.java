@@ -60,6 +60,16 @@ class ShelfTest {
     }
 
     @Test
+    void aSyncIsProgressForEveryFileAndACheckOnlyForItsOwn() throws IOException {
+        Ticket other = TICKET.toBuilder().setNonce(5).build();
+
+        store(content(4 * CheckedFile.STEP_BYTES));
+
+        assertThat(shelf.progressTowards(other)).isEqualTo(1);
+        assertThat(shelf.progressTowards(TICKET)).isEqualTo(1 + 4);
+    }
+
+    @Test
     void aReadAtAStalledDiskEndsAtItsDeadlineAndLeavesTheBufferAlone() throws Exception {
         StoredFile file = store(content(BLOCK_BYTES));
         Path path = shelf.pathOf(file.getTicket());

@@ -43,6 +43,11 @@ class SyncWindowTest {
     }
 
     @Test
+    void aDiskThatMayYetTurnOutSlowIsNotGivenEveryLongFileAtOnce() throws IOException {
+        syncNow(8 * MIB, (_, _) -> syncNow(8 * MIB, (_, _) -> assertThatAnotherHasToWait()));
+    }
+
+    @Test
     void quickStepsOpenItAgain() throws IOException {
         syncAt(16 * KIB, 300 * KIB);
 
