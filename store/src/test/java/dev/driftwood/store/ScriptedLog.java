@@ -23,6 +23,7 @@ import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.heat.ObjectHeat;
 import dev.driftwood.store.shard.ObjectMachine;
 import dev.driftwood.store.wire.Command;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,7 @@ final class ScriptedLog {
     private MemoryTable upperHalf = new MemoryTable();
     private Era mapsEra = new Era(0);
     private Era shardsEra = new Era(0);
+    private volatile Duration commitTime = Duration.ZERO;
     private int queries;
     private int applied;
     private long proposedBytes;
@@ -76,6 +78,11 @@ final class ScriptedLog {
     synchronized void script(Fate... fates) {
         script.addAll(List.of(fates));
         afterScript = fates[fates.length - 1];
+    }
+
+    /** From now on a proposal with less time than this is applied, but not confirmed. */
+    void commitIn(Duration time) {
+        commitTime = time;
     }
 
     /** Holds the next proposal up while this runs. */
@@ -242,7 +249,12 @@ final class ScriptedLog {
                 throws NotApplied, OutcomeUnknown {
             interceptor.before(to, id, true);
             Optional.ofNullable(interludes.poll()).ifPresent(Runnable::run);
-            return id.equals(CatalogMachine.ID) ? applyToCatalog(to, command) : ScriptedLog.this.propose(to, command);
+            ByteString result =
+                    id.equals(CatalogMachine.ID) ? applyToCatalog(to, command) : ScriptedLog.this.propose(to, command);
+            if (commitTime.isPositive() && deadline.remaining().compareTo(commitTime) < 0) {
+                throw new OutcomeUnknown("the caller did not wait for it");
+            }
+            return result;
         }
 
         @Override

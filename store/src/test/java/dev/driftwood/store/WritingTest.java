@@ -125,6 +125,14 @@ class WritingTest extends StoreScenario {
     }
 
     @Test
+    void aWriteThatTakesSecondsToCommitIsSentOnceAndConfirmed() {
+        rig.log.commitIn(Duration.ofSeconds(5));
+
+        assertThat(outsider.store().write(APPEND, deadline())).isInstanceOf(WriteResult.Written.class);
+        assertThat(rig.log.applied()).isOne();
+    }
+
+    @Test
     void anUploadThatWasPausedWhileEveryHolderWasReplacedReachesTheNewOnes() throws IOException {
         Node[] successors = {rig.add("r0"), rig.add("r1"), rig.add("r2")};
 

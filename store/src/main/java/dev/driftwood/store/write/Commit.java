@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * write did not apply.
  */
 final class Commit implements AutoCloseable {
-    /** A leader that has been silent this long has probably been replaced, and a repeat costs little. */
-    private static final Duration SEND_PATIENCE = Duration.ofSeconds(3);
-
     /** Time for a leader whose own disk is full to hand over to a holder that has room. */
     private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(4);
 
@@ -222,8 +219,7 @@ final class Commit implements AutoCloseable {
         Deadline handover = patience.deadline().atMost(HANDOVER_PATIENCE);
         while (true) {
             try {
-                Applied applied = uploads.batcher()
-                        .propose(key, command, patience.deadline().atMost(SEND_PATIENCE));
+                Applied applied = uploads.batcher().propose(key, command, patience.deadline());
                 tickets.observe(shard, applied.getClock());
                 return applied;
             } catch (NotApplied.NoRoom full) {
