@@ -60,6 +60,9 @@ public final class Invocations {
     /** A node that lags hears claims late. Second attempts at work that is only slow would make it lag more. */
     private static final int LAGS_IN_PATIENCE = 8;
 
+    /** Home is asked once more when the wait is over. */
+    private static final Duration LAST_ASK_PATIENCE = Duration.ofMillis(500);
+
     private final NodeId self;
     private final Functions functions;
     private final Homes homes;
@@ -222,7 +225,7 @@ public final class Invocations {
                 return new InvocationReply.Refused(
                         Reason.CONFLICT, "this id already names a request with another function or other arguments");
             }
-            Deadline deadline = Deadline.after(wait);
+            Deadline deadline = Deadline.after(send.timeToWait(wait));
             if (Send.isRunnable(verdict)
                     && overdueAt.remaining().compareTo(wait) < 0
                     && !waiter.hasEndedBy(overdueAt)) {
@@ -315,7 +318,7 @@ public final class Invocations {
         try {
             while (!entry.hasEnding() && !deadline.hasPassed()) {
                 Entry known = entry;
-                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known));
+                entry = waiter.await(deadline.atMost(interval)).orElseGet(() -> askHome(known, deadline));
                 interval = Collections.min(List.of(interval.multipliedBy(3).dividedBy(2), ASK_INTERVAL));
             }
         } catch (InterruptedException _) {
@@ -325,11 +328,11 @@ public final class Invocations {
     }
 
     /** After a long pause of this node the record may have expired, and its id may name another invocation. */
-    private Entry askHome(Entry known) {
+    private Entry askHome(Entry known, Deadline deadline) {
         try {
             String id = known.getRequest().getId();
             return breaker.mayAnswer(InvocationIds.homeOf(id)) && host.admitQuestion()
-                    ? homes.find(id)
+                    ? homes.find(id, deadline.remaining().plus(LAST_ASK_PATIENCE))
                             .filter(found -> InvocationNumber.of(found).equals(InvocationNumber.of(known)))
                             .orElse(known)
                     : known;

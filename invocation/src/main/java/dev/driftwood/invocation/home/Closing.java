@@ -16,7 +16,8 @@ import java.util.Optional;
 
 /** Gives up on an invocation, in the one order that leaves no write in the air. Anyone may do it, or do it again. */
 public final class Closing {
-    private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(6);
+    /** For each step. One that is given up on is repeated, behind all that has queued up meanwhile. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Homes homes;
     private final ObjectCalls store;
@@ -42,7 +43,7 @@ public final class Closing {
     private Optional<WriteResult.Written> settleLastWrite(Entry closing, long mark) {
         var name = ObjectName.parse(closing.getOpenKey());
         WriteId id = InvocationNumber.of(closing).write(closing.getIntents() - 1);
-        Deadline deadline = Deadline.after(SETTLE_PATIENCE);
+        Deadline deadline = Deadline.after(PATIENCE);
         WriteResult result = closing.getReleasesCount() == 0
                 ? store.settle(name, id, mark, deadline)
                 : store.write(deletionOf(closing.getReleasesList().getLast()), id, mark, deadline);

@@ -82,7 +82,12 @@ public final class Homes {
     }
 
     public Optional<Entry> find(String id) throws HomeUnreachable {
-        Deadline deadline = Deadline.after(PATIENCE);
+        return find(id, PATIENCE);
+    }
+
+    /** For a caller that may have less time. */
+    public Optional<Entry> find(String id, Duration timeLeft) throws HomeUnreachable {
+        Deadline deadline = Deadline.after(timeLeft).atMost(PATIENCE);
         try {
             return entryWithin(id, ask(id, Ledger.SMALL_ENTRY_BYTES, deadline), deadline);
         } catch (NotApplied e) {
@@ -216,7 +221,7 @@ public final class Homes {
 
     Verdict close(InvocationNumber number, Fault fault) throws HomeUnreachable {
         var close = Command.Close.newBuilder().setSequence(number.sequence()).setFault(fault);
-        return commit(number, Command.newBuilder().setClose(close));
+        return commit(number, Command.newBuilder().setClose(close), Closing.PATIENCE);
     }
 
     /** Returns the entry. It is still closing if it has a lock to release first. */
@@ -224,7 +229,7 @@ public final class Homes {
         var fail = Command.Fail.newBuilder().setSequence(closing.getSequence()).setReleases(closing.getReleasesCount());
         lastWrite.ifPresent(
                 written -> fail.setPreviousWriteVersion(written.version()).setPreviousWriteSize(written.size()));
-        return entryOf(commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail)));
+        return entryOf(commit(InvocationNumber.of(closing), Command.newBuilder().setFail(fail), Closing.PATIENCE));
     }
 
     /** Granted unless the invocation has ended or is closing. The verdict holds the history to replay. */
@@ -293,8 +298,12 @@ public final class Homes {
     }
 
     private Verdict commit(InvocationNumber number, Command.Builder command) throws HomeUnreachable {
+        return commit(number, command, PATIENCE);
+    }
+
+    private Verdict commit(InvocationNumber number, Command.Builder command, Duration patience) throws HomeUnreachable {
         command.getAddresseeBuilder().setSeries(number.series()).setSequence(number.sequence());
-        return commit(number.home(), command);
+        return commit(number.home(), command, patience);
     }
 
     private Verdict commit(Recipient home, Command.Builder command) throws HomeUnreachable {

@@ -9,6 +9,8 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +40,8 @@ public final class Send {
 
     /** A client that waits cannot see when it was accepted, so a longer delay would come out of its promised 30 seconds. */
     private static final Duration LATEST_PROPOSAL = Duration.ofSeconds(5);
+
+    private static final Duration LATEST_REPLY = Duration.ofSeconds(30);
 
     /** A deferral is renewed several times in this, unless the attempt has started or is lost. */
     private static final Duration DEFERRAL = Duration.ofSeconds(1);
@@ -146,6 +150,11 @@ public final class Send {
         } catch (ExecutionException | TimeoutException _) {
             // The verdict tells of a failure.
         }
+    }
+
+    /** How long to wait for its end, from now. A slow acceptance does not make the reply late. */
+    public Duration timeToWait(Duration wanted) {
+        return Collections.min(List.of(wanted, LATEST_REPLY.minus(age.get())));
     }
 
     /** How long home took to give its verdict. */

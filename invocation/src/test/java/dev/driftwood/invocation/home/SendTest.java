@@ -58,6 +58,16 @@ class SendTest {
     }
 
     @Test
+    void aSlowAcceptanceCountsAgainstTheLongestWaitButNotAgainstAShortOne() {
+        Send send = send("id", NOON);
+
+        now = now.plusSeconds(7);
+
+        assertThat(send.timeToWait(Duration.ofSeconds(30))).hasSeconds(23);
+        assertThat(send.timeToWait(Duration.ofSeconds(2))).hasSeconds(2);
+    }
+
+    @Test
     void aGatewayThatIsPausedBeforeItRepeatsItsProposalDoesNotRunTheCallAgain() {
         home.pausesTheGatewayOnce = true;
         Send send = send("id", NOON);
