@@ -39,10 +39,9 @@ An earlier trial gave every group 5 s, and every disk a window. Each of its rows
 `SlowMajorityTest`, which was expected to fail, passes. It needs root. `SyncWindowTest`, `SlowDiskDetectorTest` and `SlowDisksTest` have the rules. The first reproduction
 now leaves 0 of 26 pending.
 
-**Still open: a disk that the logs alone saturate.** A mixed load on seven nodes and four busy cores ran three times with the same two disks. Before [507](507-a-slow-shard-earned-new-time.md),
+**A disk that the logs alone saturate.** A mixed load on seven nodes and four busy cores ran three times with the same two disks. Before [507](507-a-slow-shard-earned-new-time.md),
 three waited up to 32.8 s. After it, the same schedule's longest wait was 27.1 s. With another schedule, eleven waited up to 37.8 s, and fifteen that had written failed. Their shard had a leader, but
-its commits took over 6 s, so an ending that began after 18 s was late. Nothing refuses new work for such a shard, and giving up after 8 s, as for a starved one, was not tried.
-`SlowShardsTest.itEndsInTimeOnDisksThatTakeFiveSecondsForACommit` is expected to fail.
+its commits took over 6 s, so an ending that began after 18 s was late. [Entry 571](571-a-saturated-shard-took-new-calls.md) has what was done about that, and what is still open.
 
 ## Cost
 

@@ -19,6 +19,7 @@ public final class Liveness {
 
     private final Transport transport;
     private final MapCache maps;
+    private final SlowCommits slowCommits = new SlowCommits(System::nanoTime);
     private final Link withinRack = new Link(System::nanoTime);
     private final Link acrossRacks = new Link(System::nanoTime);
 
@@ -60,6 +61,10 @@ public final class Liveness {
                                 .filter(voter -> !hasSlowDisk(voter) && !isSuspect(voter))
                                 .count()
                         <= voters.size() / 2;
+    }
+
+    public SlowCommits slowCommits() {
+        return slowCommits;
     }
 
     /** Whether a majority of these voters can be had only with the help of a starved one. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * asks for a probe. However much work waits for a shard, this node has one probe of it in flight, and probes follow each
  * other until one is answered. A healthy shard is never probed and takes no memory here.
  *
- * <p>A shard that needs a starved node for its majority still commits, but only enough to end the work that it has. New work
+ * <p>A shard that needs a starved node or a saturated disk for its majority still commits, but only enough to end the work that it has. New work
  * is turned away from it at once, and it is not probed, since probes would use up what little it can do.
  *
  * <p>The breaker is a hint. A mistake makes a request wait or be refused, and cannot change an answer.
@@ -60,6 +60,11 @@ public final class ShardCircuitBreaker {
             return false;
         }
 
+        /** See {@link SlowCommits}. Never blocks. */
+        default boolean commitsTakeSeconds(ShardId shard) {
+            return false;
+        }
+
         /** Whether a linearizable read of the key's shard succeeds within {@code patience}. */
         boolean answers(KeyHash key, Duration patience);
     }
@@ -91,7 +96,7 @@ public final class ShardCircuitBreaker {
     /** Whether work that needs the key's shard should give up at once. */
     public boolean isOpen(KeyHash key) {
         ShardId shard = shards.shardFor(key);
-        if (shards.isStarved(shard)) {
+        if (isStarved(shard)) {
             return true;
         }
         boolean looksDown = shards.looksDown(shard);
@@ -150,8 +155,10 @@ public final class ShardCircuitBreaker {
         return shards.needsSlowDisk(shards.shardFor(key)) && !holdersLookGone(key);
     }
 
+    /** Of CPU, or of the time of a slow disk. */
     public boolean isStarved(ShardId shard) {
-        return shards.isStarved(shard);
+        return shards.isStarved(shard)
+                || (shards.commitsTakeSeconds(shard) && shards.needsSlowDisk(shard) && !shards.looksGone(shard));
     }
 
     public long shardsDown() {

@@ -143,6 +143,8 @@ class SlowDisksTest {
             });
 
             assertThat(leader.append("slow")).isEqualTo(leader.length());
+            assertThat(leader.append("slow again")).isEqualTo(leader.length());
+            assertThat(leader.liveness().slowCommits().persistIn(TestCluster.SHARD)).isTrue();
         }
     }
 

@@ -198,7 +198,7 @@ final class TestCluster implements AutoCloseable {
         nodes.stream().filter(Node::isRunning).forEach(node -> node.life().maps.offer(map));
     }
 
-    private record Life(Identity identity, MapCache maps, Transport transport, RatisGroups groups) {}
+    private record Life(Identity identity, MapCache maps, Transport transport, Liveness liveness, RatisGroups groups) {}
 
     static final class Node {
         final Path folder;
@@ -230,12 +230,13 @@ final class TestCluster implements AutoCloseable {
             var maps = new MapCache(folder);
             var settings = new Transport.Settings(address, address, new Secret("a secret for tests"), MEMORY_BYTES);
             var transport = new Transport(identity.id(), settings, maps, metrics);
+            var liveness = new Liveness(transport, maps);
             var groups = new RatisGroups(
                     identity,
                     transport,
                     maps,
                     seeds,
-                    new Liveness(transport, maps),
+                    liveness,
                     metrics,
                     MEMORY_BYTES,
                     0,
@@ -249,7 +250,7 @@ final class TestCluster implements AutoCloseable {
             groups.promoteWhen(_ -> holdsItsFiles);
             taps.accept(transport);
             groups.start();
-            life = new Life(identity, maps, transport, groups);
+            life = new Life(identity, maps, transport, liveness, groups);
             running = true;
             return this;
         }
@@ -293,6 +294,10 @@ final class TestCluster implements AutoCloseable {
         <Q extends MessageLite, R extends MessageLite> void call(Node peer, Rpc<Q, R> rpc, Q request)
                 throws CallFailed {
             life().transport.call(peer.id(), rpc, request, Deadline.after(PATIENCE));
+        }
+
+        Liveness liveness() {
+            return life().liveness;
         }
 
         RatisGroups groups() {

@@ -50,6 +50,11 @@ public record MappedShards(MapCache maps, Liveness liveness, Homes homes, Boolea
     }
 
     @Override
+    public boolean commitsTakeSeconds(ShardId shard) {
+        return liveness.slowCommits().persistIn(shard);
+    }
+
+    @Override
     public boolean needsSlowDisk(ShardId shard) {
         return liveness.needsSlowDisk(maps.current().holders(shard));
     }

@@ -27,6 +27,7 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
 import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.ObjectCalls;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
@@ -53,8 +54,11 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
     private final ObjectCalls store = (ObjectCalls)
-            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, _) -> {
+            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, arguments) -> {
                 now += stepOfAnEnding.toNanos();
+                if (((Deadline) arguments[arguments.length - 1]).remaining().compareTo(stepOfAnEnding) < 0) {
+                    throw new StoreException.OutcomeUnknown("the caller did not wait for it", null);
+                }
                 return new WriteResult.Written(1, 0, "");
             });
     private final Recovery recovery = new Recovery(
@@ -117,17 +121,38 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     }
 
     @Test
+    void itEndsInTimeOnDisksThatTakeFiveSecondsForACommit() throws Exception {
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void andOnThoseThatTakeLongerThanAnAttemptWaits() throws Exception {
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(7));
+    }
+
+    @Test
     @ExpectedToFail(
             issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
             with = "the time to its outcome")
-    void itEndsInTimeOnDisksThatTakeFiveSecondsForACommit() throws Exception {
-        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(5));
+    void andOnThoseThatTakeEightSeconds() throws Exception {
+        assertThatItEndsInTimeWithCommitsOf(Duration.ofSeconds(8));
+    }
+
+    @Test
+    void newWorkIsTurnedAwayFromSlowDisksOnlyOnceTheirCommitsTakeSeconds() {
+        var written = new KeyHash(InvocationIds.homeOf("id").value() + 1);
+        assertThat(breaker.isOpen(written)).isFalse();
+
+        stepOfAnEnding = Duration.ofSeconds(5);
+
+        assertThat(breaker.isOpen(written)).isTrue();
+        assertThat(breaker.mayAnswer(written)).isTrue();
     }
 
     private void assertThatItEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
         acceptAndBlock();
         stepOfAnEnding = each;
-        while (!entry().hasEnding()) {
+        while (!entry().hasEnding() && now < Watch.PROMISED_TIME.toNanos()) {
             reviewUntil(Duration.ofNanos(now + 1));
         }
 
@@ -185,6 +210,11 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     @Override
     public boolean needsSlowDisk(ShardId shard) {
         return shard.equals(WRITTEN) && !isStarting;
+    }
+
+    @Override
+    public boolean commitsTakeSeconds(ShardId shard) {
+        return stepOfAnEnding.isPositive();
     }
 
     @Override

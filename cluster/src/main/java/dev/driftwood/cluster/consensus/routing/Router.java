@@ -43,6 +43,9 @@ public final class Router {
     /** By then a silent leader has been replaced, and the caller had better hear of it than wait out its deadline. */
     private static final Duration PATIENCE_WITH_A_LEADER = Duration.ofMillis(2500);
 
+    /** See {@link #commitsSlowly}. */
+    private static final Duration PATIENCE_WITH_A_SLOW_GROUP = Duration.ofSeconds(10);
+
     /** Doubles after every silence, so that a slow query still gets through. */
     private static final Duration FIRST_PATIENCE_WITH_A_REPLICA = Duration.ofSeconds(1);
 
@@ -110,11 +113,15 @@ public final class Router {
             Optional<NodeId> recipient = leader.or(search(group)::relay);
             if (recipient.isPresent() && deadline.remaining().compareTo(SHORTEST_USEFUL_TRY) >= 0) {
                 try {
+                    long sentAt = System.nanoTime();
                     Reply reply = call(
                             recipient.get(),
                             leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
                             request,
-                            commitsSlowly(group) ? deadline : deadline.atMost(PATIENCE_WITH_A_LEADER));
+                            deadline.atMost(commitsSlowly(group) ? PATIENCE_WITH_A_SLOW_GROUP : PATIENCE_WITH_A_LEADER));
+                    if (reply.hasResult()) {
+                        host.liveness().slowCommits().note(group, sentAt);
+                    }
                     if (!reply.getFrozen()) {
                         return reply;
                     }
