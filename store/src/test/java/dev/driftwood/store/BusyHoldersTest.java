@@ -65,8 +65,14 @@ class BusyHoldersTest extends StoreScenario {
         for (LongSupplier disk : disks) {
             Transport holder = rig.addScripted("r" + holders.size());
             holder.serveParcels(FileService.PUSH, (_, _) -> Parcel.of(DONE));
-            holder.serve(FileService.SEAL, (_, _) -> sealed.completeOnTimeout(DONE, 2 * STANDSTILL.toSeconds(), TimeUnit.SECONDS).join());
-            holder.serve(FileService.PROGRESS, (_, _) -> DiskProgress.newBuilder().setSteps(disk.getAsLong()).build());
+            holder.serve(
+                    FileService.SEAL,
+                    (_, _) -> sealed.completeOnTimeout(DONE, 2 * STANDSTILL.toSeconds(), TimeUnit.SECONDS)
+                            .join());
+            holder.serve(
+                    FileService.PROGRESS,
+                    (_, _) ->
+                            DiskProgress.newBuilder().setSteps(disk.getAsLong()).build());
             holders.add(holder);
         }
         rig.setRoster(holders.stream().map(Transport::self).toList());

@@ -139,7 +139,8 @@ final class StoreRig implements AutoCloseable {
     /** A member that answers only what the test has it serve. The test closes it. */
     Transport addScripted(String rack) throws IOException {
         NodeId id = nextId();
-        var transport = transport(id, new MapCache(Files.createDirectory(folder.resolve(id.name()))), new SimpleMeterRegistry());
+        var transport = transport(
+                id, new MapCache(Files.createDirectory(folder.resolve(id.name()))), new SimpleMeterRegistry());
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         return transport;
     }

@@ -40,7 +40,10 @@ public final class SlowCommits {
                     group,
                     (_, known) -> known == null || known.isOverAt(now)
                             ? new Spell(now, now, false)
-                            : new Spell(known.firstEndedAt(), now, known.persists() || sentAtNanos - known.firstEndedAt() >= 0));
+                            : new Spell(
+                                    known.firstEndedAt(),
+                                    now,
+                                    known.persists() || sentAtNanos - known.firstEndedAt() >= 0));
         }
     }
 

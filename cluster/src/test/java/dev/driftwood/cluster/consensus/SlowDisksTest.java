@@ -144,7 +144,8 @@ class SlowDisksTest {
 
             assertThat(leader.append("slow")).isEqualTo(leader.length());
             assertThat(leader.append("slow again")).isEqualTo(leader.length());
-            assertThat(leader.liveness().slowCommits().persistIn(TestCluster.SHARD)).isTrue();
+            assertThat(leader.liveness().slowCommits().persistIn(TestCluster.SHARD))
+                    .isTrue();
         }
     }
 

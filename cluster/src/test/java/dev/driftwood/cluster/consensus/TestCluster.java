@@ -232,15 +232,7 @@ final class TestCluster implements AutoCloseable {
             var transport = new Transport(identity.id(), settings, maps, metrics);
             var liveness = new Liveness(transport, maps);
             var groups = new RatisGroups(
-                    identity,
-                    transport,
-                    maps,
-                    seeds,
-                    liveness,
-                    metrics,
-                    MEMORY_BYTES,
-                    0,
-                    batching.apply(transport));
+                    identity, transport, maps, seeds, liveness, metrics, MEMORY_BYTES, 0, batching.apply(transport));
             address = transport.address();
             BootFile.pathOf(identity.id().toString()).toFile().deleteOnExit();
             retired = false;

@@ -53,8 +53,8 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
-    private final ObjectCalls store = (ObjectCalls)
-            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, arguments) -> {
+    private final ObjectCalls store = (ObjectCalls) Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ObjectCalls.class}, (_, _, arguments) -> {
                 now += stepOfAnEnding.toNanos();
                 if (((Deadline) arguments[arguments.length - 1]).remaining().compareTo(stepOfAnEnding) < 0) {
                     throw new StoreException.OutcomeUnknown("the caller did not wait for it", null);

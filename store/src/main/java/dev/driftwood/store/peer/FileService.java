@@ -81,7 +81,11 @@ public final class FileService {
     public void serveOn(Transport transport) {
         transport.serveParcels(PUSH, (chunk, _) -> Parcel.of(reply(push(chunk))));
         transport.serve(SEAL, (request, _) -> reply(seal(request)));
-        transport.serve(PROGRESS, (ticket, _) -> DiskProgress.newBuilder().setSteps(shelf.progressTowards(ticket)).build());
+        transport.serve(
+                PROGRESS,
+                (ticket, _) -> DiskProgress.newBuilder()
+                        .setSteps(shelf.progressTowards(ticket))
+                        .build());
         transport.serve(SEEK, (file, _) -> reply(shelf.isAbsent(file) ? Status.ABSENT : Status.DONE));
         transport.serveParcels(PULL, (request, caller) -> pull(request.message(), caller));
     }

@@ -90,7 +90,9 @@ sealed interface Destination {
 
         @Override
         public long progress(Ticket ticket, Deadline deadline) throws CallFailed {
-            return transport.call(holder, FileService.PROGRESS, ticket, deadline).getSteps();
+            return transport
+                    .call(holder, FileService.PROGRESS, ticket, deadline)
+                    .getSteps();
         }
     }
 }

@@ -161,7 +161,8 @@ final class Upload implements AutoCloseable {
         Deadline deadline = patience.deadline().atMost(ROSTER_CHECK_INTERVAL);
         Map<Courier, Long> now = Poll.<Courier, Long>of(waiting, courier -> courier.progressOfItsDisk(deadline))
                 .await(_ -> false, deadline);
-        if (hasQuorum(done.or(courier -> now.getOrDefault(courier, 0L) > before.getOrDefault(courier, Long.MAX_VALUE)))) {
+        if (hasQuorum(
+                done.or(courier -> now.getOrDefault(courier, 0L) > before.getOrDefault(courier, Long.MAX_VALUE)))) {
             patience.noteProgress(size(), Duration.ZERO);
             return now;
         }

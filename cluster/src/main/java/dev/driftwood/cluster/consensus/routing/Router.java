@@ -118,7 +118,8 @@ public final class Router {
                             recipient.get(),
                             leader.isPresent() ? RequestService.PROPOSE : RequestService.RELAY,
                             request,
-                            deadline.atMost(commitsSlowly(group) ? PATIENCE_WITH_A_SLOW_GROUP : PATIENCE_WITH_A_LEADER));
+                            deadline.atMost(
+                                    commitsSlowly(group) ? PATIENCE_WITH_A_SLOW_GROUP : PATIENCE_WITH_A_LEADER));
                     if (reply.hasResult()) {
                         host.liveness().slowCommits().note(group, sentAt);
                     }
