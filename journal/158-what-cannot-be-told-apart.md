@@ -14,7 +14,7 @@ An image is of the whole file system, and keeps every inode and time. A cut may 
 | **The island.** All four lose power at noon, and A never returns. B, C and D must serve | C and D stop at noon. A and B, if an island may serve, save a write. B reboots on its image of noon, A is cut off, and C and D return |
 | **The newcomer.** The same | The same, but a node E that has just joined is with A and B, and is cut off with A. Nobody who returns has heard of it |
 | **The reboot.** All lose power at noon, and A and D never return. B and C should serve | C stops at noon. A and B save a write, with D as witness. B reboots on its image, A and D are cut off, and C returns |
-| **The lost peer.** The same, and the map then declares A and D lost | The same, and the cut lasts until the map declares A and D lost |
+| **The lost peer.** The same with more nodes, which stop and return with C, and the map then declares A and D lost | The same, and the cut lasts until the map declares A and D lost |
 | **The snapshot.** In a cluster of three, B is paused at noon and A dies. B wakes, and must serve with C | C is cut off at noon. A and B save a write. A dies, and B is resumed from its snapshot of noon |
 | **Two images.** All four lose power at noon, and A never returns | C stops at noon. A and B save a write, with D as witness. B and D reboot on their images, A is cut off, and C returns |
 
@@ -42,3 +42,8 @@ What could be narrowed has been. A process that restarts [needs nobody](150-a-re
 ## Cost
 
 The waits end when the nodes return, or with `trust`.
+
+## What was tried against it
+
+A second reader went through each row. The lost peer's could not happen with four nodes, since nobody is declared lost while half are silent, and now has more. The others hold. The island's and the two images' rest on the
+choice that a cluster starts after a power cut without one node.
