@@ -27,4 +27,4 @@ One small file, and one field in a knock's reply. To reuse the seeds of a larger
 
 ## What was tried against it
 
-A second reader checked by reading that a read-only folder gives only the warning, and that the lab keeps the mark in the node's own folder, which goes with the cluster's.
+A second reader checked by reading that a read-only folder gives only the warning, and that the lab keeps the mark in the node's own folder, which goes with the cluster's. A lab of four whose data folders alone were all deleted does wait at the next `up`, and its logs name the file. The lab's page now says so.
