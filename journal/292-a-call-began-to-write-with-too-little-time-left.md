@@ -37,3 +37,6 @@ from about 18 to 27 in a schedule of some 320 calls. For a cheap function the wi
 The strict form was run on 1,000 seeds, and the failures were traced. That found [journal 477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md) and
 [journal 478](478-a-half-done-invocation-queued-behind-new-work.md). Six schedules still fail. In each, the shard returned about 3 s before the limit, and the retry was running when the limit came.
 Holding other retries back for 3 s after a return only moved the crowd: eight failed, before the first of those fixes.
+
+A second reader found that those six come from the simulator, whose cores serve turns as they arrive. In a trial its cores served the earliest due first, as `WorkerPool` does for short functions. The strict form then failed in none of 3,000 schedules,
+and in one of 1,000 without the rule of journal 478. That model was not kept, since it only copies the pool's rule. The strict form leaves out a shard that returns in the last 3 s, which is the conflict above.

@@ -21,3 +21,8 @@ schedules do not show this fix.
 ## Cost
 
 New calls wait for such retries.
+
+## What was tried against it
+
+A second reader gave the simulator's cores the pool's order, in a trial that [journal 292](292-a-call-began-to-write-with-too-little-time-left.md) describes. No other call became late. With such retries ahead of *all* other turns,
+one did in 4 of 1,000 schedules, so they should go no further ahead than they do.
