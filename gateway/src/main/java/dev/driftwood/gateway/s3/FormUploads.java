@@ -33,6 +33,7 @@ import java.util.Set;
  */
 record FormUploads(Storage storage, Authenticator authenticator) {
     private static final String KEY = "key";
+    private static final String FILE_NAME = "${filename}";
     private static final String STATUS = "success_action_status";
     private static final String REDIRECT = "success_action_redirect";
     private static final String OLD_REDIRECT = "redirect";
@@ -49,7 +50,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "The form needs a key, and must be sent to the bucket that it names.");
         }
-        var name = ObjectName.of(bucket, fields.getOrDefault(KEY, "").replace("${filename}", form.fileName()));
+        var name = ObjectName.of(bucket, withFileName(fields.getOrDefault(KEY, ""), form.fileName()));
         fields.put(KEY, name.key());
         policy.check(fields);
         caller.requireWrite(name.toString());
@@ -65,6 +66,16 @@ record FormUploads(Storage storage, Authenticator authenticator) {
                 ? redirectTo(redirect.get(), name, written)
                 : confirm(fields.getOrDefault(STATUS, ""), request, name, written);
         return ObjectHeaders.describe(response, written);
+    }
+
+    /** The sender chooses both, and could have a key of megabytes built from a form of kilobytes. */
+    private static String withFileName(String key, String fileName) throws RequestFailure {
+        int places = (key.length() - key.replace(FILE_NAME, "").length()) / FILE_NAME.length();
+        if ((long) places * fileName.length() > ObjectName.MAX_KEY_BYTES) {
+            throw ErrorCode.KEY_TOO_LONG.because(
+                    "With the file's name in it, a key has at most " + ObjectName.MAX_KEY_BYTES + " bytes.");
+        }
+        return key.replace(FILE_NAME, fileName);
     }
 
     private static boolean isInstruction(String field) {

@@ -1,0 +1,87 @@
+package dev.driftwood.gateway.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.gateway.auth.Authenticator;
+import dev.driftwood.gateway.auth.Credentials;
+import dev.driftwood.gateway.auth.UrlLifetime;
+import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.store.ObjectStore;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
+
+class FormUploadsTest {
+    private static final Credentials OWNER = new Credentials("token", "owner", "secret");
+    private static final String POLICY = Base64.getEncoder().encodeToString("""
+            {"expiration": "1970-01-01T00:10:00Z", "conditions": [{"bucket": "box"}, {"key": "one"}]}
+            """.getBytes(UTF_8));
+
+    private final FormUploads forms = new FormUploads(
+            new Storage(
+                    (ObjectStore) Proxy.newProxyInstance(
+                            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, _) -> {
+                                throw new UnsupportedOperationException(method.getName());
+                            }),
+                    new RequestAdmission(
+                            new Budget("objects", 1 << 20),
+                            new AdmissionController(1, () -> Duration.ZERO, System::nanoTime))),
+            new Authenticator(
+                    OWNER,
+                    _ -> Optional.empty(),
+                    new UrlLifetime(Duration.ofDays(1)),
+                    InstantSource.fixed(Instant.EPOCH)));
+
+    @Test
+    void aKeyThatRepeatsTheFilesNameIsRefusedBeforeItIsBuilt() throws Exception {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long allocated = 0;
+        // The first round loads classes.
+        for (int round = 0; round < 2; round++) {
+            Request form = form("${filename}".repeat(1700), "a".repeat(3900));
+            long before = threads.getCurrentThreadAllocatedBytes();
+            assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("at most 1024 bytes");
+            allocated = threads.getCurrentThreadAllocatedBytes() - before;
+        }
+
+        assertThat(allocated).isLessThan(2 << 20);
+    }
+
+    private static Request form(String key, String fileName) throws Exception {
+        Mac mac = Mac.getInstance("HmacSHA1");
+        mac.init(new SecretKeySpec(OWNER.secretKey().getBytes(UTF_8), "HmacSHA1"));
+        String signature = Base64.getEncoder().encodeToString(mac.doFinal(POLICY.getBytes(UTF_8)));
+        String part = "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
+        String fields = Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature)
+                .entrySet()
+                .stream()
+                .map(field -> part.formatted(field.getKey(), field.getValue()))
+                .collect(joining());
+        byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(UTF_8);
+        return new Request(
+                "POST",
+                Target.parse("/box"),
+                new DefaultHttpHeaders().add("Content-Type", "multipart/form-data; boundary=b"),
+                body.length,
+                new ByteArrayInputStream(body),
+                () -> 0);
+    }
+}
