@@ -2,6 +2,7 @@ package dev.driftwood.invocation.trigger;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.invocation.InvocationRequest;
 import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.invocation.wire.Origin;
 import dev.driftwood.invocation.wire.TriggerDefinition;
@@ -48,18 +49,24 @@ public record Trigger(
         }
     }
 
-    /** It makes one pass, so a key that looks like a placeholder stays as it is. */
+    /**
+     * It makes one pass, so a key that looks like a placeholder stays as it is. It stops filling in once the text is too long for
+     * an invocation, since a long key in every place would take megabytes.
+     */
     String argumentsFor(Event event) {
         String object = event.getObject();
-        return PLACEHOLDER.matcher(arguments).replaceAll(placeholder -> {
+        var filled = new StringBuilder();
+        Matcher placeholder = PLACEHOLDER.matcher(arguments);
+        while (filled.length() <= InvocationRequest.MAX_ARGUMENTS_BYTES && placeholder.find()) {
             String value = switch (placeholder.group(1)) {
                 case "object" -> object;
                 case "key" -> object.substring(object.indexOf('/') + 1);
                 default -> Long.toString(event.getVersion());
             };
-            return Matcher.quoteReplacement(
-                    new String(JsonStringEncoder.getInstance().quoteAsString(value)));
-        });
+            placeholder.appendReplacement(filled, "");
+            JsonStringEncoder.getInstance().quoteAsString(value, filled);
+        }
+        return placeholder.appendTail(filled).toString();
     }
 
     /** Its home is the shard that has the event. It is among its key's ids, so that key can look it up. */
