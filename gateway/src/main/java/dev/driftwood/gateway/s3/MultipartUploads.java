@@ -100,7 +100,7 @@ final class MultipartUploads {
         } catch (RequestFailure missing) {
             // Another send of this completion may have ended the upload, and removed its parts.
             WriteResult end =
-                    staging.endOf(name, uploadId(request), Api.deadline()).orElseThrow(() -> missing);
+                    staging.endSeenBy(caller, name, uploadId(request)).orElseThrow(() -> missing);
             return completed(name, etag, Storage.written(name, end));
         }
         requireAnnouncedSize(request, parts);

@@ -1,7 +1,10 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.Hashing;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -17,6 +20,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -46,6 +50,7 @@ import org.slf4j.LoggerFactory;
  *
  * An id is four numbers in hex: the time of its creation, which only orders listings, and a {@link MultipartId}. The shard of
  * the target alone says whether the upload has ended. What is kept here is removed afterwards, and means nothing from then on.
+ * So the high bits of the nonce are a digest of its other bits and the creator's key, and still tell who began an upload that has ended.
  */
 final class Staging {
     static final int MAX_PARTS = 10_000;
@@ -54,6 +59,7 @@ final class Staging {
     private static final Duration SWEEP_INTERVAL = Duration.ofHours(6);
     private static final int DIGITS_PER_NUMBER = 16;
     private static final int ID_DIGITS = 4 * DIGITS_PER_NUMBER;
+    private static final long RANDOM_BITS_OF_NONCE = (1L << 40) - 1;
     private static final String PREFIX = "uploads/1/";
     private static final String TARGET = ObjectHeaders.NOTE_PREFIX + "target";
     private static final String BUCKET = ObjectHeaders.NOTE_PREFIX + "bucket";
@@ -71,7 +77,7 @@ final class Staging {
     String create(Bucket bucket, ObjectName target, Metadata metadata, Caller creator, Deadline deadline)
             throws RequestFailure {
         sweepIfDue();
-        String id = format(clock.instant(), store.beginMultipart(target, deadline));
+        String id = format(clock.instant(), markedFor(creator, store.beginMultipart(target, deadline)));
         var fields = new HashMap<>(metadata.user());
         fields.put(TARGET, target.toString());
         fields.put(BUCKET, Long.toString(bucket.id()));
@@ -103,8 +109,16 @@ final class Staging {
                 : Optional.empty();
     }
 
+    /** An upload's end has its ETag, so it is hidden from those from whom the upload was. */
+    Optional<WriteResult> endSeenBy(Caller caller, ObjectName target, String id) {
+        boolean isCreator = isId(id) && markedFor(caller, parse(id)).equals(parse(id));
+        return isCreator || caller.grants().mayRead(target.toString())
+                ? endOf(target, id, Api.deadline())
+                : Optional.empty();
+    }
+
     /** Nothing if the upload has not ended, or if the id names none of this object. */
-    Optional<WriteResult> endOf(ObjectName target, String id, Deadline deadline) {
+    private Optional<WriteResult> endOf(ObjectName target, String id, Deadline deadline) {
         return isId(id) && parse(id).key().equals(target.hash())
                 ? store.endOfMultipart(parse(id), deadline)
                 : Optional.empty();
@@ -201,6 +215,13 @@ final class Staging {
 
     private static boolean isId(String text) {
         return text.matches("[0-9a-f]{" + ID_DIGITS + "}");
+    }
+
+    private static MultipartId markedFor(Caller creator, MultipartId upload) {
+        long random = upload.nonce() & RANDOM_BITS_OF_NONCE;
+        byte[] digest = Hashing.SHA_256.begin().digest((random + " " + creator.accessKey()).getBytes(UTF_8));
+        long mark = ByteBuffer.wrap(digest).getLong() & ~RANDOM_BITS_OF_NONCE;
+        return new MultipartId(upload.key(), upload.begunAt(), mark | random);
     }
 
     private static String format(Instant created, MultipartId upload) {

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.route.Api;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Condition;
@@ -84,6 +86,21 @@ class StagingTest {
         arePartsDown = false;
         staging.sweep();
         assertThat(objects).isEmpty();
+    }
+
+    @Test
+    void theEndOfAnUploadIsHiddenFromAnotherKeyThatMayOnlyWrite() throws RequestFailure {
+        Caller creator = keyWith("creator", List.of());
+        String id = staging.create(BUCKET, TARGET, Metadata.NONE, creator, Api.deadline());
+        staging.abort(TARGET, id, creator);
+
+        assertThat(staging.endSeenBy(creator, TARGET, id)).isPresent();
+        assertThat(staging.endSeenBy(keyWith("reader", List.of("box/")), TARGET, id)).isPresent();
+        assertThat(staging.endSeenBy(keyWith("writer", List.of()), TARGET, id)).isEmpty();
+    }
+
+    private static Caller keyWith(String accessKey, List<String> read) {
+        return new Caller(accessKey, false, new Permissions(new Grants(read, List.of("box/")), List.of(), false));
     }
 
     private void pass(Duration time) {
