@@ -26,3 +26,7 @@ Before it refuses, a leader asks its followers, and waits up to a second for the
 ## Cost
 
 A key's call reads two properties of RocksDB at the leader. A refusal can take a second longer.
+
+## What was tried against it
+
+A second reader read the change and its test, and found nothing.

@@ -19,3 +19,8 @@ They are kept once for the statement, so what is parsed is no larger than what w
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader looked for other small texts that grow. [A form's key](590-a-forms-key-killed-a-node.md) and [a trigger's arguments](591-a-triggers-arguments-killed-a-node.md) each killed a node. By reading, CORS rules, grants, a
+function's limits and a rendition's options grow by no more than a small factor.

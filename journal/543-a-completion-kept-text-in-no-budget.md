@@ -20,3 +20,7 @@ The text of the parts' elements is charged to the connection as well.
 ## Cost
 
 An ordinary completion is charged about an eighth more, or a quarter with checksums.
+
+## What was tried against it
+
+A second reader read the change and its test, and found nothing.

@@ -74,7 +74,7 @@ class RecordsFillDisksTest {
             InvocationReply reply = await().atMost(TestCluster.PATIENCE)
                     .until(
                             () -> other.invokeAs(id, "noise", "{}"),
-                            each -> each.ended() || each.errorMessage().contains("has no room"));
+                            each -> each.ended() || each.errorMessage().matches(".*(has no room|are full).*"));
             assertThat(reply.state())
                     .as("another key's call: %s", reply.errorMessage())
                     .isEqualTo("succeeded");
