@@ -99,8 +99,7 @@ final class MultipartUploads {
             parts = pin(upload, named);
         } catch (RequestFailure missing) {
             // Another send of this completion may have ended the upload, and removed its parts.
-            WriteResult end =
-                    staging.endSeenBy(caller, name, uploadId(request)).orElseThrow(() -> missing);
+            WriteResult end = staging.endSeenBy(caller, name, uploadId(request)).orElseThrow(() -> missing);
             return completed(name, etag, Storage.written(name, end));
         }
         requireAnnouncedSize(request, parts);

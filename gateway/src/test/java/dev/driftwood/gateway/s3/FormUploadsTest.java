@@ -70,11 +70,12 @@ class FormUploadsTest {
         mac.init(new SecretKeySpec(OWNER.secretKey().getBytes(UTF_8), "HmacSHA1"));
         String signature = Base64.getEncoder().encodeToString(mac.doFinal(POLICY.getBytes(UTF_8)));
         String part = "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
-        String fields = Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature)
-                .entrySet()
-                .stream()
-                .map(field -> part.formatted(field.getKey(), field.getValue()))
-                .collect(joining());
+        String fields =
+                Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature)
+                        .entrySet()
+                        .stream()
+                        .map(field -> part.formatted(field.getKey(), field.getValue()))
+                        .collect(joining());
         byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(UTF_8);
         return new Request(
                 "POST",

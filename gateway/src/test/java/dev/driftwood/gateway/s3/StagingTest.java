@@ -95,7 +95,8 @@ class StagingTest {
         staging.abort(TARGET, id, creator);
 
         assertThat(staging.endSeenBy(creator, TARGET, id)).isPresent();
-        assertThat(staging.endSeenBy(keyWith("reader", List.of("box/")), TARGET, id)).isPresent();
+        assertThat(staging.endSeenBy(keyWith("reader", List.of("box/")), TARGET, id))
+                .isPresent();
         assertThat(staging.endSeenBy(keyWith("writer", List.of()), TARGET, id)).isEmpty();
     }
 
