@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Group;
 import java.util.Set;
 
 /**
@@ -21,6 +22,15 @@ public record Roster(long index, Set<NodeId> voters, Set<NodeId> listeners) {
 
     public boolean names(NodeId node) {
         return voters.contains(node) || listeners.contains(node);
+    }
+
+    /** Whether the map should hear of this roster from the group's leader. */
+    public boolean isNewsTo(Group group) {
+        if (index < group.votersIndex() || (index == group.votersIndex() && group.isSettled())) {
+            return false;
+        }
+        boolean moveWasCalledOff = !group.isMoving() && listeners.isEmpty();
+        return moveWasCalledOff || !voters.equals(Set.copyOf(group.voters()));
     }
 
     /** How many voters make a majority. */

@@ -8,7 +8,6 @@ import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
-import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
@@ -16,7 +15,6 @@ import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.Report;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 
 /** Tells the map how the groups that this node leads have split, and who their voters are, whenever it says otherwise. */
 final class Reporter implements AutoCloseable {
@@ -84,16 +82,8 @@ final class Reporter implements AutoCloseable {
         return mapLog.maps()
                         .current()
                         .group(replica.group())
-                        .filter(group -> isNews(replica.context().roster(), group))
+                        .filter(replica.context().roster()::isNewsTo)
                         .isPresent()
                 && replica.isLeader();
-    }
-
-    private static boolean isNews(Roster roster, Group group) {
-        if (roster.index() < group.votersIndex() || (roster.index() == group.votersIndex() && group.isSettled())) {
-            return false;
-        }
-        boolean moveWasCalledOff = !group.isMoving() && roster.listeners().isEmpty();
-        return moveWasCalledOff || !roster.voters().equals(Set.copyOf(group.voters()));
     }
 }

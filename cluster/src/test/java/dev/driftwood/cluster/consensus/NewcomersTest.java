@@ -165,6 +165,8 @@ class NewcomersTest {
 
         assertThat(b.leads()).as("the wanted leader leads").isTrue();
         assertThat(b.replica().orElseThrow().context().roster().voters()).isEqualTo(Set.of(a.id(), b.id(), c.id()));
+        // The map lets the newcomer go, although no entry ever named it.
+        cluster.settle();
     }
 
     private static boolean promotes(Envelope request) throws IOException {

@@ -41,6 +41,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Real replicas, disks and sockets in one process, with one shard. The test plays the part of the map. */
@@ -133,8 +134,8 @@ final class TestCluster implements AutoCloseable {
         await().atMost(PATIENCE).pollInterval(Duration.ofMillis(20)).until(() -> {
             Optional<Roster> news = nodes.stream()
                     .flatMap(node -> node.replica().stream())
+                    .filter(this::hasNews)
                     .map(replica -> replica.context().roster())
-                    .filter(roster -> roster.index() > plan.votersIndex())
                     .findAny();
             if (news.isPresent()) {
                 plan = plan.withVoters(
@@ -145,11 +146,28 @@ final class TestCluster implements AutoCloseable {
         });
     }
 
+    private boolean hasNews(Replica replica) {
+        Roster roster = replica.context().roster();
+        return roster.index() > plan.votersIndex() || (roster.isNewsTo(plan) && replica.isLeader());
+    }
+
     void settle() {
-        runUntil(() -> plan.isSettled()
-                && nodes.stream()
-                        .filter(node -> node.id().equals(plan.preferredLeader()))
-                        .anyMatch(Node::leads));
+        try {
+            runUntil(() -> plan.isSettled()
+                    && nodes.stream()
+                            .filter(node -> node.id().equals(plan.preferredLeader()))
+                            .anyMatch(Node::leads));
+        } catch (ConditionTimeoutException e) {
+            throw new AssertionError(
+                    "%s has not settled: %s"
+                            .formatted(
+                                    plan,
+                                    nodes.stream()
+                                            .filter(Node::isRunning)
+                                            .map(Node::describe)
+                                            .toList()),
+                    e);
+        }
     }
 
     /** Whether the node's log of the shard still begins with its first entry. */
@@ -308,6 +326,17 @@ final class TestCluster implements AutoCloseable {
 
         boolean isRunning() {
             return running;
+        }
+
+        private String describe() {
+            return "%s (leads: %s, slow disk: %s, swamped: %s, flapping: %s) has %s"
+                    .formatted(
+                            id(),
+                            leads(),
+                            transport().ownDisk().hasBeenSlow(),
+                            transport().lag().hasBeenSwamped(),
+                            transport().isFlapping(),
+                            replica().map(replica -> replica.context().roster()));
         }
 
         boolean hasWitnessed(Node subject) {
