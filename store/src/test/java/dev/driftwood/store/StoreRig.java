@@ -113,6 +113,10 @@ final class StoreRig implements AutoCloseable {
     }
 
     Node add(String rack, long cacheBytes) throws IOException {
+        return add(rack, cacheBytes, Duration.ZERO);
+    }
+
+    Node add(String rack, long cacheBytes, Duration scrubPause) throws IOException {
         NodeId id = nextId();
         Path dir = Files.createDirectory(folder.resolve(id.name()));
         var meters = new SimpleMeterRegistry();
@@ -129,7 +133,7 @@ final class StoreRig implements AutoCloseable {
                 0,
                 1000 * MIB,
                 1000 * MIB,
-                Duration.ZERO);
+                scrubPause);
         var store = new ReplicatedStore(settings, transport, maps, new Liveness(transport, maps), groups, meters);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));

@@ -183,16 +183,19 @@ public final class Shelf {
     }
 
     private boolean confirm(StoredFile file, LongSupplier since) {
-        Path path = pathOf(file.getTicket());
         try {
-            verify(path, file, since);
-            // It may have been put here by a copy of the disk, or by a process that died before its last sync.
-            FileSyncs.sync(path);
-            syncFolders(file.getTicket());
+            verify(pathOf(file.getTicket()), file, since);
+            makeDurable(file);
             return true;
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** A file may have been put here by a copy of the disk, or by a process that died before its last sync. */
+    public void makeDurable(StoredFile file) throws IOException {
+        FileSyncs.sync(pathOf(file.getTicket()));
+        syncFolders(file.getTicket());
     }
 
     private void install(StoredFile file, Path source, FileSyncs through) throws IOException {

@@ -160,7 +160,10 @@ public final class FileService {
         } catch (DiskTooSlowException _) {
             return Status.NO_SOUND_COPY;
         } catch (IOException failure) {
-            losses.report(range.getFile(), failure);
+            // If a repair could set off another, the holders of a lost block would ask each other for it for ever.
+            if (!range.getIsBackground()) {
+                losses.report(range.getFile(), failure);
+            }
             return switch (failure) {
                 case DamagedFileException _ -> Status.DAMAGED;
                 case NoSuchFileException _ -> Status.ABSENT;

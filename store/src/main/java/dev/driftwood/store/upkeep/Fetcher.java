@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,7 @@ import java.util.Set;
 /**
  * Rebuilds one file on this node. Each chunk comes from the local copy if it is sound there, so a flipped bit costs one
  * chunk of traffic. A chunk that nobody has whole is put together block by block, so copies that are all damaged in
- * different blocks still make a whole. Thread-safe.
+ * different blocks still make a whole. A file that can gain no block is left as it is. Thread-safe.
  */
 final class Fetcher {
     private static final Duration CHUNK_PATIENCE = Duration.ofSeconds(30);
@@ -59,13 +60,55 @@ final class Fetcher {
         var asked = new HashSet<>(puller.notGivenUp(voters));
         asked.addAll(formerHolders);
         try {
-            return shelf.confirm(file) || rebuild(file, asked, formerHolders);
+            if (shelf.confirm(file)) {
+                return true;
+            }
+            if (shelf.has(file) && lacksOnlyLostBlocks(file, asked, formerHolders)) {
+                shelf.makeDurable(file);
+                return false;
+            }
+            return rebuild(file, asked, formerHolders);
         } catch (IOException failure) {
             if (puller.isAbsentFrom(asked, file)) {
                 return false;
             }
             throw failure;
         }
+    }
+
+    /**
+     * Whether the copy here has damaged blocks, and all of them are lost. It writes nothing.
+     *
+     * @throws IOException if nobody gives a block that is not known to be lost
+     */
+    private boolean lacksOnlyLostBlocks(StoredFile file, Set<NodeId> asked, List<NodeId> formerHolders)
+            throws IOException, InterruptedException {
+        boolean lacksAny = false;
+        for (long chunk = 0; chunk < file.getSize(); chunk += FileService.CHUNK_BYTES) {
+            BitSet damaged;
+            try {
+                damaged = shelf.unsoundBlocks(file, chunk, Math.min(FileService.CHUNK_BYTES, file.getSize() - chunk));
+            } catch (IOException _) {
+                return false;
+            }
+            for (int block : damaged.stream().toArray()) {
+                long at = chunk + (long) block * BLOCK_BYTES;
+                int length = (int) Math.min(BLOCK_BYTES, file.getSize() - at);
+                if (ask(file, at, length, formerHolders).isPresent()) {
+                    return false;
+                }
+                if (!puller.isLostOn(asked, file, at, length)) {
+                    throw notGiven(at);
+                }
+                lacksAny = true;
+            }
+            shards.noteHeadway(0);
+        }
+        return lacksAny;
+    }
+
+    private static IOException notGiven(long offset) {
+        return new IOException("no other holder gave a sound copy of the bytes at " + offset);
     }
 
     private boolean rebuild(StoredFile file, Set<NodeId> asked, List<NodeId> formerHolders)
@@ -88,7 +131,7 @@ final class Fetcher {
                     isWhole = false;
                     keepWhatIsLeft(file, at, part, sums);
                 } else {
-                    throw new IOException("no other holder gave a sound copy of the bytes at " + at);
+                    throw notGiven(at);
                 }
                 draft.append(part);
                 draft.syncIfDue(at, length);
@@ -127,11 +170,15 @@ final class Fetcher {
     private boolean pull(StoredFile file, long offset, ByteBuffer into, List<NodeId> formerHolders)
             throws InterruptedException {
         int length = into.remaining();
-        throttle.take(length);
-        Optional<ByteBuffer> pulled =
-                puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
+        Optional<ByteBuffer> pulled = ask(file, offset, length, formerHolders);
         pulled.ifPresent(into::put);
         bytes.increment(pulled.isPresent() ? length : 0);
         return pulled.isPresent();
+    }
+
+    private Optional<ByteBuffer> ask(StoredFile file, long offset, int length, List<NodeId> formerHolders)
+            throws InterruptedException {
+        throttle.take(length);
+        return puller.pullInBackground(file, offset, length, formerHolders, Deadline.after(CHUNK_PATIENCE));
     }
 }

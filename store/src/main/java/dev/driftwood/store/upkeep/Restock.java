@@ -11,9 +11,11 @@ import dev.driftwood.store.shard.ShardView.Arrival;
 import dev.driftwood.store.wire.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -43,8 +45,11 @@ final class Restock implements Chore.Round {
     /** The last copy of an upload is often a little late. A file that is wanted for longer is lacking. */
     private static final Duration USUAL_LATENESS = Duration.ofSeconds(3);
 
-    /** Stands for a serial when a reader reports a file. It is below every real one, so it holds up a promotion. */
-    private static final long REPORTED = 0;
+    /** Stands for a serial when a reader reports a file. It is above every real one: only the walk holds up a promotion. */
+    private static final long REPORTED = Long.MAX_VALUE;
+
+    /** Every read of a lost block reports its file, and every try reads all of it. So such a report waits this long. */
+    private static final Duration REST_AFTER_LOSS = Duration.ofSeconds(10);
 
     private final Upkeep.Node node;
     private final Fetcher fetcher;
@@ -52,6 +57,9 @@ final class Restock implements Chore.Round {
 
     /** Files and their serials, the least recently tried first. Readers add to it, so it is guarded by this. */
     private final SequencedMap<StoredFile, Want> wanted = new LinkedHashMap<>();
+
+    /** Files that have just been found lost, and the ends of their rests. Guarded by this. */
+    private final Map<StoredFile, Deadline> rests = new HashMap<>();
 
     private long cursor;
     private Probation probation = Probation.NONE;
@@ -62,9 +70,13 @@ final class Restock implements Chore.Round {
     }
 
     /** @param offeredBy nodes that have left the shard, and still have a copy */
-    private record Want(long serial, Deadline due, Set<NodeId> offeredBy) {
-        Want(long serial) {
-            this(serial, Deadline.after(USUAL_LATENESS), new HashSet<>());
+    private record Want(long serial, Deadline restEnd, Deadline due, Set<NodeId> offeredBy) {
+        Want(long serial, Duration rest) {
+            this(serial, Deadline.after(rest), Deadline.after(rest.plus(USUAL_LATENESS)), new HashSet<>());
+        }
+
+        boolean isReady() {
+            return restEnd.hasPassed() || !offeredBy.isEmpty();
         }
     }
 
@@ -82,7 +94,9 @@ final class Restock implements Chore.Round {
 
     /** Returns whether this is news. When the list is full it is dropped, and the scrubber will find it again. */
     synchronized boolean report(StoredFile file) {
-        return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, new Want(REPORTED)) == null;
+        Duration rest =
+                Optional.ofNullable(rests.get(file)).map(Deadline::remaining).orElse(Duration.ZERO);
+        return wanted.size() < MAX_WANTED + BATCH && wanted.putIfAbsent(file, new Want(REPORTED, rest)) == null;
     }
 
     /** An offer that is dropped will be made again. */
@@ -99,8 +113,12 @@ final class Restock implements Chore.Round {
         return wanted.size();
     }
 
+    private synchronized long readyFiles() {
+        return wanted.values().stream().filter(Want::isReady).count();
+    }
+
     synchronized boolean lacksFiles() {
-        return wanted.size() >= BATCH
+        return readyFiles() >= BATCH
                 || wanted.values().stream().anyMatch(want -> want.due().hasPassed());
     }
 
@@ -134,7 +152,7 @@ final class Restock implements Chore.Round {
             cursor = 0;
             return true;
         }
-        boolean walked = wantedFiles() < MAX_WANTED;
+        boolean walked = readyFiles() < MAX_WANTED;
         if (walked) {
             walk(sight.get(), newcomer);
         }
@@ -191,6 +209,7 @@ final class Restock implements Chore.Round {
                     "{} has lost all or part of a file of {} bytes. Its object cannot be read whole until it is written again",
                     shard,
                     file.getSize());
+            rest(file);
         }
         forget(file);
     }
@@ -207,7 +226,11 @@ final class Restock implements Chore.Round {
     }
 
     private synchronized void want(Arrival arrival) {
-        wanted.put(arrival.file(), new Want(arrival.serial()));
+        wanted.put(arrival.file(), new Want(arrival.serial(), Duration.ZERO));
+    }
+
+    private synchronized void rest(StoredFile file) {
+        rests.put(file, Deadline.after(REST_AFTER_LOSS));
     }
 
     private synchronized void forget(StoredFile file) {
@@ -216,7 +239,12 @@ final class Restock implements Chore.Round {
 
     /** Moves them to the back, so that files that nobody has cannot starve the rest. */
     private synchronized List<StoredFile> nextWanted() {
-        List<StoredFile> next = wanted.keySet().stream().limit(BATCH).toList();
+        rests.values().removeIf(Deadline::hasPassed);
+        List<StoredFile> next = wanted.entrySet().stream()
+                .filter(each -> each.getValue().isReady())
+                .map(Map.Entry::getKey)
+                .limit(BATCH)
+                .toList();
         next.forEach(file -> wanted.putLast(file, Objects.requireNonNull(wanted.get(file))));
         return next;
     }
