@@ -80,7 +80,9 @@ class LostBlockTest extends StoreScenario {
     void readersOfLostBlocksDoNotHoldUpAPromotion() throws IOException {
         putOnAllThree(CONTENT);
         put(CONTENT);
-        eventually().until(() -> List.of(a, b, c).stream().allMatch(voter -> voter.files().size() == 2));
+        eventually()
+                .until(() -> List.of(a, b, c).stream()
+                        .allMatch(voter -> voter.files().size() == 2));
         loseTheFirstBlocks();
         rig.setRoster(ids(a, b, c), outsider.id());
         // So one file is reported again whenever the newcomer turns to the other.
