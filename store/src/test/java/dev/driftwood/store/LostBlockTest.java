@@ -71,7 +71,7 @@ class LostBlockTest extends StoreScenario {
 
         failToRead(a, 1, Duration.ofSeconds(5));
 
-        double reports = a.count("damaged.files");
+        long reports = (long) a.count("damaged.files");
         long rests = Duration.ofNanos(System.nanoTime() - start).dividedBy(Duration.ofSeconds(10));
         assertThat(reports).as("the first, and one that waits").isLessThanOrEqualTo(2 + rests);
     }
