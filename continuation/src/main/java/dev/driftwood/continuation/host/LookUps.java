@@ -8,6 +8,7 @@ import dev.driftwood.continuation.wire.LookUp;
 import dev.driftwood.continuation.wire.LookUp.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class LookUps {
     /** More than any one call makes. */
     private static final int MAX_REMEMBERED = 16;
+
+    /** Libraries try these unasked, and do without them. So outside the grants they are missing, and end no function. */
+    private static final Set<String> SYSTEM_NAMES =
+            Set.of("dev/random", "dev/urandom", "etc/localtime", "usr/tmp", "var/tmp");
 
     /** What is known of a key. The function's grants may keep it from knowing. */
     record ObjectStatus(LookUp answer) {
@@ -123,7 +128,7 @@ final class LookUps {
                         lookUp.setFound(true).setSize(1);
                     }
                 });
-            case Answer.Rejected(var why) -> lookUp.setRejected(why);
+            case Answer.Rejected(var why) when !SYSTEM_NAMES.contains(effect.key()) -> lookUp.setRejected(why);
             default -> {}
         }
         remembered.add(lookUp.build());

@@ -3,6 +3,7 @@ package dev.driftwood.continuation.run;
 import static dev.driftwood.continuation.run.Runs.stdout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.Guests;
@@ -91,6 +92,19 @@ class SqliteTest {
     }
 
     @Test
+    void itWritesAndSortsWhenItsGrantsReachOnlyItsOwnBucket() {
+        String sql = """
+                create table t as with recursive s(n) as (select 1 union all select n + 1 from s where n < 20000)
+                  select n, printf('%0100d', n * 7919 % 20000) as text from s;
+                pragma cache_size = 10; create index by_text on t(text); select count(*) from t""";
+
+        assertThat(runWithinData(DATABASE, sql)).isEqualTo(new Outcome.Succeeded("20000\n", ""));
+        assertThat(runWithinData("/dev/main.db", "select 1"))
+                .isInstanceOfSatisfying(
+                        Outcome.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Outcome.Failed.REJECTED));
+    }
+
+    @Test
     void aRunThatIsLostBeforeItSavesTheDatabaseLeavesOnlyItsLockInTheWay() {
         stdout(run(DATABASE, "create table t(n); insert into t values (0)"));
         List<Effect> written = LocalRunner.onGuestThread(() -> {
@@ -119,6 +133,17 @@ class SqliteTest {
 
     private Result run(String database, String sql) {
         return LocalRunner.moving(sqlite, objects).run(inputs(database, sql), Limits.DEFAULT);
+    }
+
+    private Outcome runWithinData(String database, String sql) {
+        return LocalRunner.onGuestThread(() -> {
+            Step step = sqlite.start(inputs(database, sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
+            while (step instanceof Step.Yielded(var effect, var rest)) {
+                boolean isAllowed = effect instanceof Effect.List || effect.key().startsWith("data/");
+                step = rest.resume(isAllowed ? objects.answer(effect) : new Answer.Rejected("not " + effect.key()));
+            }
+            return ((Step.Finished) step).outcome();
+        });
     }
 
     private static Inputs inputs(String database, String sql) {
