@@ -101,7 +101,8 @@ class SqliteTest {
         assertThat(runWithinData(DATABASE, sql)).isEqualTo(new Outcome.Succeeded("20000\n", ""));
         assertThat(runWithinData("/dev/main.db", "select 1"))
                 .isInstanceOfSatisfying(
-                        Outcome.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Outcome.Failed.REJECTED));
+                        Outcome.Failed.class,
+                        failed -> assertThat(failed.code()).isEqualTo(Outcome.Failed.REJECTED));
     }
 
     @Test
@@ -139,7 +140,8 @@ class SqliteTest {
         return LocalRunner.onGuestThread(() -> {
             Step step = sqlite.start(inputs(database, sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
             while (step instanceof Step.Yielded(var effect, var rest)) {
-                boolean isAllowed = effect instanceof Effect.List || effect.key().startsWith("data/");
+                boolean isAllowed =
+                        effect instanceof Effect.List || effect.key().startsWith("data/");
                 step = rest.resume(isAllowed ? objects.answer(effect) : new Answer.Rejected("not " + effect.key()));
             }
             return ((Step.Finished) step).outcome();
