@@ -22,5 +22,5 @@ None.
 
 ## What was tried against it
 
-A second reader looked for other small texts that grow. [A form's key](590-a-forms-key-killed-a-node.md) and [a trigger's arguments](591-a-triggers-arguments-killed-a-node.md) each killed a node. By reading, CORS rules, grants, a
-function's limits and a rendition's options grow by no more than a small factor.
+A second reader looked for other small texts that grow. [A form's key](590-a-forms-key-killed-a-node.md) and [a trigger's arguments](591-a-triggers-arguments-killed-a-node.md) each killed a node. [A rendition's options and a
+preflight's headers](593-waiting-requests-kept-what-they-had-parsed.md) were kept parsed while their requests waited. By reading, stored CORS rules, grants and a function's limits do not multiply.

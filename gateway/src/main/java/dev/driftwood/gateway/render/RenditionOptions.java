@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -98,7 +100,9 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         if (isDeeperThan(value, MAX_DEPTH)) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be nested " + MAX_DEPTH + " deep.");
         }
-        if (values.put(name, value) != null) {
+        // A request keeps its options while it waits for the function, and a tree can take forty times as much as its text.
+        JsonNode kept = value.isContainerNode() ? new POJONode(new RawValue(value.toString())) : value;
+        if (values.put(name, kept) != null) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be given only once.");
         }
     }

@@ -35,12 +35,14 @@ public final class CorsRules {
         if (origin.isEmpty() || method.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A preflight needs " + ORIGIN + " and " + REQUEST_METHOD + ".");
         }
+        // This may wait, so it comes before the list of headers, which can take many times as much as its text.
+        Optional<CorsConfiguration> configuration = setting.getOrLastKnown(bucket);
         List<String> headers = Stream.of(
                         request.header(REQUEST_HEADERS).orElse("").split(","))
                 .map(name -> name.strip().toLowerCase(Locale.ROOT))
                 .filter(name -> !name.isEmpty())
                 .toList();
-        CorsRule rule = setting.getOrLastKnown(bucket)
+        CorsRule rule = configuration
                 .flatMap(rules -> ruleFor(rules, origin.get(), method.get(), headers))
                 .orElseThrow(() -> ErrorCode.CORS_FORBIDDEN.because(
                         "No CORS rule of this bucket allows that origin, method and headers."));

@@ -3,6 +3,7 @@ package dev.driftwood.gateway.render;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Target;
@@ -34,6 +35,16 @@ class RenditionOptionsTest {
         assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?a=" + "[".repeat(1000) + "]".repeat(1000)))
                         .argumentsFor(SOURCE))
                 .isInstanceOf(RequestFailure.class);
+    }
+
+    @Test
+    void aNestedValueIsNotKeptAsATree() throws RequestFailure {
+        String nested = "[{},{\"b\":[1.5,\"c\"]}]";
+        var options = RenditionOptions.of(Target.parse("/?a=" + nested));
+
+        assertThat(options.values().values()).noneMatch(JsonNode::isContainerNode);
+        assertThat(options.argumentsFor(SOURCE)).endsWith("\"a\":" + nested + "}");
+        assertThat(Target.parse("/?" + options.toQuery()).parameter("a")).contains(nested);
     }
 
     @Property
