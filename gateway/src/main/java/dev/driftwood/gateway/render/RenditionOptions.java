@@ -100,7 +100,8 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         if (isDeeperThan(value, MAX_DEPTH)) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be nested " + MAX_DEPTH + " deep.");
         }
-        // A request keeps its options while it waits for the function, and a tree can take forty times as much as its text.
+        // A request keeps its options while it waits for the function, and a tree can take forty times as much as its
+        // text.
         JsonNode kept = value.isContainerNode() ? new POJONode(new RawValue(value.toString())) : value;
         if (values.put(name, kept) != null) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be given only once.");

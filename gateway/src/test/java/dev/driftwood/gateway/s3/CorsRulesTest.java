@@ -37,7 +37,8 @@ class CorsRulesTest {
                 .add("Origin", "https://example.com")
                 .add("Access-Control-Request-Method", "GET")
                 .add("Access-Control-Request-Headers", "a,".repeat(8000));
-        var preflight = new Request("OPTIONS", Target.parse("/box"), headers, 0, InputStream.nullInputStream(), () -> 0);
+        var preflight =
+                new Request("OPTIONS", Target.parse("/box"), headers, 0, InputStream.nullInputStream(), () -> 0);
 
         long before = 0;
         // The first round loads classes.
