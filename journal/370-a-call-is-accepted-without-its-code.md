@@ -1,4 +1,4 @@
-# 370. A call that was held up for long could be accepted without its code
+# A call that was held up for long could be accepted without its code
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 475. A resend at the end of a short retention ran again
+# A resend at the end of a short retention ran again
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 476. A revived home runs a lost invocation again (open)
+# A revived home runs a lost invocation again (open)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 477. An invocation lost the time that an outage had given it
+# An invocation lost the time that an outage had given it
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 478. A half-done invocation queued behind new work
+# A half-done invocation queued behind new work
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 479. Five power cuts failed an invocation
+# Five power cuts failed an invocation
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 480. Sixteen half-done invocations stopped a trigger
+# Sixteen half-done invocations stopped a trigger
 
 ## How it showed
 

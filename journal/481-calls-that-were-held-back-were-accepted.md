@@ -1,4 +1,4 @@
-# 481. Calls that were held back were accepted, and timed out
+# Calls that were held back were accepted, and timed out
 
 ## How it showed
 

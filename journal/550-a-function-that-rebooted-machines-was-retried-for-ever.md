@@ -1,4 +1,4 @@
-# 550. A function that rebooted its machines was retried for ever
+# A function that rebooted its machines was retried for ever
 
 ## How it showed
 

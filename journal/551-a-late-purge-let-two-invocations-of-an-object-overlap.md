@@ -1,4 +1,4 @@
-# 551. A late purge let two invocations of an object overlap
+# A late purge let two invocations of an object overlap
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 552. A burst of async calls was accepted, and timed out
+# A burst of async calls was accepted, and timed out
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 553. A burst of unexpectedly many writes was accepted, and timed out
+# A burst of unexpectedly many writes was accepted, and timed out
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 554. Calls that would soon have started were refused
+# Calls that would soon have started were refused
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 560. A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing
+# A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 570. Long uploads failed on disks that were busy with them
+# Long uploads failed on disks that were busy with them
 
 ## How it showed
 

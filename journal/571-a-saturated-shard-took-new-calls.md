@@ -1,4 +1,4 @@
-# 571. A shard on saturated disks took new calls, and ended them late (partly mended)
+# A shard on saturated disks took new calls, and ended them late (partly mended)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 572. A call that waited was answered after more than 30 s
+# A call that waited was answered after more than 30 s
 
 ## How it showed
 

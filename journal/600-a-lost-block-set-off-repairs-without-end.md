@@ -1,4 +1,4 @@
-# 600. A lost block set off repairs without end, and kept its shard at two replicas
+# A lost block set off repairs without end, and kept its shard at two replicas
 
 ## How it showed
 

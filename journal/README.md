@@ -186,7 +186,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [155](155-witnesses-that-returned-did-not-count.md) | Witnesses that had returned did not count |
 | [156](156-trust-blocked-revive.md) | After `trust`, `revive` failed for ever |
 | [157](157-revivals-reused-versions.md) | A revival used versions again, and a short log could force one |
-| [158](158-what-cannot-be-told-apart.md) | Four histories that cannot be told apart from their opposites |
+| [158](158-what-cannot-be-told-apart.md) | Histories that cannot be told apart from their opposites |
 | [170](170-an-election-on-a-full-disk-erased-the-vote.md) | An election on a full disk erased the vote |
 | [171](171-a-candidate-on-a-full-disk-never-stood-again.md) | A candidate on a full disk never stood again, and other refused writes stopped the node |
 | [172](172-no-space-was-taken-for-damage.md) | A disk without space was taken for a damaged one |
@@ -203,13 +203,27 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [346](346-a-revival-was-taken-for-a-fork.md) | A revival was taken for a fork, and stopped the last copy's node |
 | [347](347-a-configuration-was-missed-while-it-was-put-back.md) | A node could stop for a configuration that was just being put back |
 | [380](380-a-returning-voter-did-not-wait-to-be-asked.md) | A returning voter deleted the last sound block before it was asked for it |
-| [381](381-a-backup-of-a-cluster-of-one-with-its-old-settings.md) | A backup of a cluster of one is not caught if its settings are restored too |
-| [382](382-a-sole-voter-showed-an-unwitnessed-write.md) | A sole voter showed a reader a write before it was witnessed |
+| [381](381-a-backup-of-a-cluster-of-one-with-its-old-settings.md) | A backup of a cluster of one was not caught if its settings were restored too |
+| [382](382-a-sole-voter-showed-an-unwitnessed-write.md) | A sole voter acted on an entry before it was witnessed |
 | [383](383-a-file-with-a-lost-block-is-not-mended.md) | A file that has lost a block for good is not mended elsewhere |
 | [384](384-a-revived-shard-loses-its-fence.md) | A revived shard can take a write to a deleted bucket |
-| [385](385-a-reply-escapes-the-budget-for-clients.md) | A reply can escape the budget for clients |
-| [386](386-a-replica-that-lacks-entries-speaks-as-a-sound-peer.md) | A replica that lacks entries speaks as a sound peer |
+| [385](385-a-reply-escapes-the-budget-for-clients.md) | A reply could escape the budget for clients |
+| [386](386-a-replica-that-lacks-entries-speaks-as-a-sound-peer.md) | A replica that lacked entries spoke as a sound peer |
 | [387](387-a-read-only-disk-stops-its-node.md) | A read-only disk stops its node |
+| [400](400-a-restored-witness-cleared-a-restored-node.md) | A witness that was restored too cleared a restored node |
+| [401](401-a-resumed-machine-counted-past-the-evidence.md) | A machine that was resumed from a snapshot could count past the evidence |
+| [402](402-two-restored-holders-need-a-revival.md) | A shard needs a revival after two of its holders are restored |
+| [403](403-a-boot-record-outlives-its-disk.md) | A boot record outlives its disk |
+| [404](404-a-copied-voter-still-confirmed-reads.md) | A voter still confirmed reads after a copy of its disk had been started |
+| [415](415-a-newcomer-overwrote-the-last-sound-block.md) | A newcomer overwrote the last sound copy of a block |
+| [416](416-a-disk-without-a-free-byte-elected-no-leader-that-served.md) | A disk without a free byte elected no leader that could serve |
+| [417](417-opening-a-file-at-a-stalled-disk-had-no-deadline.md) | Opening a file at a stalled disk had no deadline |
+| [418](418-a-retired-member-lost-its-files.md) | A retired member's tables were kept, and its files deleted |
+| [520](520-a-revival-put-an-object-into-the-next-bucket.md) | A revival put a deleted bucket's object into the next bucket of that name |
+| [521](521-a-revived-replica-confirmed-a-stale-read.md) | A revived replica confirmed a stale read |
+| [522](522-a-leader-refused-writes-by-old-news-of-disks.md) | A leader refused writes by old news of its followers' disks |
+| [560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) | A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing |
+| [600](600-a-lost-block-set-off-repairs-without-end.md) | A lost block set off repairs without end, and kept its shard at two replicas |
 
 ### Continuations, files and the sandbox
 
@@ -241,6 +255,13 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [312](312-another-locks-release-saved-half-a-transaction.md) | Releasing one lock saved half a transaction that was under another |
 | [356](356-a-newer-clang-dropped-the-canonical-nan.md) | A newer clang dropped the step that makes a NaN canonical |
 | [358](358-large-frames-nest-deeper-on-one-engine.md) | Very large frames nest deeper on one engine than on the other |
+| [430](430-sqlite-stayed-locked-after-its-commit.md) | SQLite stayed locked for ever if its invocation failed just after a commit |
+| [431](431-half-of-a-new-file-was-saved.md) | Half of a file that was created with `O_EXCL` was saved |
+| [432](432-two-programs-unlinked-one-file.md) | Two programs both unlinked one file |
+| [433](433-valid-scripts-failed-on-the-jvm-engine.md) | Valid scripts failed with `cpu_limit` on the JVM engine |
+| [530](530-a-journal-that-was-left-spoilt-a-rollback.md) | A journal that a failure had left spoilt the next rollback |
+| [531](531-an-output-folder-made-a-program-fail.md) | A program with an output folder or a temporary file failed if its input was overwritten |
+| [611](611-sqlite-could-not-write-under-a-scoped-key.md) | SQLite could not write under a key that reached only its bucket |
 
 ### Buckets, the gateway and the clients
 
@@ -271,6 +292,12 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [323](323-refusals-for-memory-lacked-their-id.md) | Replies for want of memory lacked the id, or the time to retry |
 | [324](324-the-node-client-rounded-raw-numbers.md) | The Node.js client rounded integers that were given as raw JSON |
 | [325](325-the-least-memory-prepared-no-function.md) | A node with the least memory could prepare no function |
+| [449](449-listings-of-a-large-catalog-killed-a-node.md) | Listings of a large catalog killed a node |
+| [542](542-a-small-policy-killed-a-node.md) | A small bucket policy killed a node |
+| [543](543-a-completion-kept-text-in-no-budget.md) | A multipart completion kept its text in no budget |
+| [590](590-a-forms-key-killed-a-node.md) | A form that repeats its file's name killed a node |
+| [591](591-a-triggers-arguments-killed-a-node.md) | A trigger that repeats its placeholder killed a node |
+| [592](592-a-writer-could-guess-at-a-completed-upload.md) | A key that may only write could test guesses at another's completed upload |
 
 ### Invocations, triggers and admission
 
@@ -283,7 +310,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [294](294-a-node-took-11-s-to-notice-a-silent-shard.md) | A node took 11 s to notice a silent shard, and stranded calls between two writes |
 | [295](295-a-silent-home-failed-what-had-written.md) | A silent home failed invocations that had written |
 | [296](296-the-test-of-an-idle-cluster-counted-expiry.md) | The test of an idle cluster took the expiry of records for waiting |
-| [297](297-two-slow-disks-keep-invocations-pending.md) | Two slow disks keep accepted invocations pending (open) |
+| [297](297-two-slow-disks-keep-invocations-pending.md) | Two slow disks kept accepted invocations pending (partly mended) |
 | [298](298-a-resend-was-refused-without-the-catalog.md) | A healthy home's outcome was refused while the catalog was out of reach |
 | [330](330-a-failure-listed-eight-writes.md) | A trigger's failure listed only eight writes |
 | [331](331-a-triggered-invocation-ran-for-minutes.md) | A triggered invocation could run for four minutes |
@@ -294,6 +321,47 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [336](336-a-flood-of-many-writes-all-timed-out.md) | A flood of a function with many writes all timed out |
 | [337](337-arca-undercounted-pull.md) | `bench placement --rows arca` printed a wrong ratio |
 | [338](338-an-early-run-is-not-counted.md) | A run that kills its node before it is accepted is not counted |
+| [475](475-a-resend-at-the-end-of-a-short-retention-ran-again.md) | A resend at the end of a short retention ran again |
+| [476](476-a-revived-home-runs-a-lost-invocation-again.md) | A revived home runs a lost invocation again (open) |
+| [477](477-an-invocation-lost-the-time-that-an-outage-had-given-it.md) | An invocation lost the time that an outage had given it |
+| [478](478-a-half-done-invocation-queued-behind-new-work.md) | A half-done invocation queued behind new work |
+| [479](479-five-power-cuts-failed-an-invocation.md) | Five power cuts failed an invocation |
+| [480](480-sixteen-half-done-invocations-stopped-a-trigger.md) | Sixteen half-done invocations stopped a trigger |
+| [481](481-calls-that-were-held-back-were-accepted.md) | Calls that were held back were accepted, and timed out |
+| [550](550-a-function-that-rebooted-machines-was-retried-for-ever.md) | A function that rebooted its machines was retried for ever |
+| [551](551-a-late-purge-let-two-invocations-of-an-object-overlap.md) | A late purge let two invocations of an object overlap |
+| [552](552-a-burst-of-async-calls-was-accepted.md) | A burst of async calls was accepted, and timed out |
+| [553](553-a-burst-of-many-writes-was-accepted.md) | A burst of unexpectedly many writes was accepted, and timed out |
+| [554](554-calls-that-would-soon-have-started-were-refused.md) | Calls that would soon have started were refused |
+
+### Slow disks, slow nodes and restarts
+
+| | The bug |
+|---|---|
+| [505](505-a-leader-with-a-slow-disk-held-up-its-shards.md) | A leader with a slow disk held up shards that had a quick majority |
+| [506](506-a-slow-commit-was-never-confirmed.md) | A commit that took over 2.5 s was never confirmed |
+| [507](507-a-slow-shard-earned-new-time.md) | A shard that was only slow earned its invocations new time |
+| [508](508-one-slow-shard-held-back-a-whole-function.md) | One slow shard held back all calls of a function |
+| [509](509-cold-nodes-end-invocations-late.md) | Outcomes were late after many nodes restarted into load (partly mended) |
+| [510](510-starved-nodes-end-invocations-late.md) | Starved nodes end invocations late (partly mended) |
+| [511](511-calls-wait-while-a-lead-moves.md) | Calls wait while a shard's lead moves (open) |
+| [523](523-a-spill-at-a-stalled-disk-had-no-deadline.md) | A spill at a stalled disk had no deadline |
+| [524](524-a-stalled-temporary-folder-failed-calls.md) | A stalled temporary folder failed the calls that needed code |
+| [570](570-long-uploads-failed-on-busy-disks.md) | Long uploads failed on disks that were busy with them |
+| [571](571-a-saturated-shard-took-new-calls.md) | A shard on saturated disks took new calls, and ended them late (partly mended) |
+| [572](572-a-waiting-call-was-answered-late.md) | A call that waited was answered after more than 30 s |
+
+### Memory and disk space
+
+| | The bug |
+|---|---|
+| [445](445-slow-loads-held-up-all-code.md) | Eight slow loads held up all other loads of code |
+| [446](446-replies-to-resends-were-in-no-budget.md) | Replies to resends and look-ups were in no budget |
+| [447](447-results-of-tasks-were-in-no-budget.md) | The results of a fork's tasks waited in no budget |
+| [448](448-one-key-filled-the-disks-with-records.md) | A key that may only invoke could fill the disks |
+| [450](450-each-election-left-a-configuration-in-memory.md) | Each election left a configuration in memory |
+| [451](451-what-grew-in-the-soak.md) | A node's memory had never been seen to level off |
+| [540](540-a-keys-share-refused-work-on-disks-with-room.md) | A key's share refused work on disks that had room |
 
 ### Media
 
@@ -313,6 +381,23 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [276](276-a-failed-thumbnail-had-written.md) | A failed thumbnail had replaced an output |
 | [355](355-sound-was-joined-across-a-hole.md) | Sound was joined across a hole, and cut frames passed for an ending |
 | [357](357-deep-pictures-with-tables-lost-their-shadows.md) | Deep pictures whose profile is a look-up table lost their shadows |
+| [460](460-long-filler-got-jpegs-refused.md) | Long filler that is not zeros got some JPEGs refused |
+| [461](461-garbled-jpegs-passed-for-ones-with-filler.md) | Garbled JPEGs passed for ones with a little filler |
+| [462](462-joined-mp3s-were-refused.md) | Two joined MP3s were refused |
+| [463](463-an-mp3-passed-with-a-tail-of-zeros.md) | An MP3 passed with a short tail of zeros |
+| [464](464-edited-sound-was-cut-at-whole-packets.md) | The sound of an MP4 with several edits was misplaced |
+| [465](465-one-edit-left-no-frame-to-show.md) | A clip with one edit had "no frame to show" |
+| [466](466-two-small-differences-from-ffmpeg.md) | Opus in WebM ended late, and `probe` called mono MP3 in an MP4 stereo |
+| [532](532-frames-within-a-tag-were-played.md) | Frames within a tag were played |
+
+### The checks themselves
+
+| | The bug |
+|---|---|
+| [490](490-the-checker-took-a-nodes-word.md) | The checker took a node's word for when it owed an answer |
+| [491](491-campaigns-lacked-the-faults-behind-the-bugs.md) | Campaigns lacked the faults and requests behind the bugs |
+| [541](541-a-labs-log-hid-running-out-of-memory.md) | A lab's log hid that its node had run out of memory |
+| [610](610-a-test-never-heard-that-a-move-was-called-off.md) | A test's map never heard that a move was called off |
 
 ### Other bugs
 
@@ -322,7 +407,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [366](366-a-stale-read-under-a-lock-is-saved-elsewhere.md) | A stale read under a lock can be saved in another file |
 | [367](367-removing-a-folder-saves-half-written-files.md) | Removing a lock or a folder saves half-written files |
 | [368](368-a-url-signed-for-too-long-works-later.md) | A URL that was signed for too long starts to work later |
-| [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that are all empty found a second cluster |
-| [370](370-a-call-is-accepted-without-its-code.md) | A call that is held up for long can be accepted without its code |
+| [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that were all empty founded a second cluster |
+| [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
 
 There is no entry 34. It was merged into 32. Other numbers were never used.
