@@ -63,6 +63,6 @@ final class CompletionCheck {
             // Its home had chosen to let it wait.
             return invocation.ending().orElseThrow().span();
         }
-        return new Span(Math.min(lastPending, life.end()) - RETURN_MICROS, life.end());
+        return new Span(Math.max(life.start(), Math.min(lastPending, life.end()) - RETURN_MICROS), life.end());
     }
 }

@@ -8,6 +8,7 @@ import dev.driftwood.lab.chaos.history.History;
 import dev.driftwood.lab.chaos.history.Span;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +39,17 @@ record Conditions(
     /** A replica that was destroyed is no part of a majority until it has been made again. A campaign has little data. */
     private static final Duration TIME_TO_REPAIR = Duration.ofSeconds(60);
 
+    /** For what was accepted. An island may refuse calls, but owes an outcome and success like any majority. */
     static Conditions of(History history) {
+        return of(history, wait -> !wait.name().equals(WitnessWait.ISLAND));
+    }
+
+    /** For new calls. */
+    static Conditions sparingIslands(History history) {
+        return of(history, _ -> true);
+    }
+
+    private static Conditions of(History history, Predicate<WitnessWait> isAnExcuse) {
         var topology = new Topology(history);
         List<Placement> placements = history.all(Placement.class);
         List<Fault> faults = history.faults().stream()
@@ -49,15 +60,16 @@ record Conditions(
                 .map(fault -> fault.prolonged(TIME_TO_LISTEN, Duration.ZERO, TIME_TO_REPAIR))
                 .toList();
         List<WitnessWait> waits = WitnessWait.among(topology, placements, outages);
+        List<WitnessWait> excuses = waits.stream().filter(isAnExcuse).toList();
         List<Fault> harmingReads =
                 faults.stream().filter(not(Fault::fillsADisk)).toList();
         return new Conditions(
                 topology,
                 faults,
                 waits,
-                new Majority(topology, placements, outages, waits),
-                new Majority(topology, placements, faults, waits),
-                new Majority(topology, placements, harmingReads, waits));
+                new Majority(topology, placements, outages, excuses),
+                new Majority(topology, placements, faults, excuses),
+                new Majority(topology, placements, harmingReads, excuses));
     }
 
     /** As the other half sees each cut into halves. */
@@ -66,7 +78,7 @@ record Conditions(
         List<Fault> faults = history.faults().stream()
                 .map(fault -> fault.cutsInTwo() ? fault.on(topology.allBut(fault.nodes())) : fault)
                 .toList();
-        return of(new History(history.events(), faults));
+        return sparingIslands(new History(history.events(), faults));
     }
 
     Stream<Fault> faultsIn(Span span) {

@@ -66,9 +66,8 @@ final class IsolationCheck {
     public record Bystanders(String during, Share onTime, Share succeeded) {}
 
     /** @param load in the order in which it was sent */
-    IsolationCheck(
-            History history, List<Call> load, List<Invocation> invocations, Conditions conditions, Duration onTime) {
-        this.conditions = conditions;
+    IsolationCheck(History history, List<Call> load, List<Invocation> invocations, Duration onTime) {
+        this.conditions = Conditions.sparingIslands(history);
         this.acrossTheCuts = Conditions.acrossTheCutsOf(history);
         this.saturations = history.all(Saturation.class);
         this.onTime = onTime;

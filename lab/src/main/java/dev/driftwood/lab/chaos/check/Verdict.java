@@ -86,7 +86,7 @@ public record Verdict(
         List<Call> load = calls.stream().filter(call -> !audit.covers(call)).toList();
         Figures figures = Figures.of(load, history.faults().size(), invocations, conditions);
         violations.addAll(checkProgress(figures, audited));
-        var isolation = new IsolationCheck(history, load, invocations, conditions, onTime);
+        var isolation = new IsolationCheck(history, load, invocations, onTime);
         violations.addAll(isolation.violations());
         MemoryCheck.among(history).forEach(check -> check.violation().ifPresent(violations::add));
         violations.sort(Comparator.comparing(Violation::promise)

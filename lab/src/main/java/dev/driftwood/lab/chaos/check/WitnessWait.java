@@ -56,7 +56,8 @@ public record WitnessWait(String name, Span span, Set<String> waiting, Set<Strin
                     up.contains(node) && !shards.mayRunAlone(setOf(Stream.concat(away.stream(), Stream.of(node)))));
             if (up.size() > 1 && up.size() < ENOUGH_TO_RUN && !shards.mayRunAlone(up)) {
                 add(waits, new WitnessWait(ISLAND, span, up, away));
-            } else if (!Collections.disjoint(rebooted, up)) {
+            }
+            if (!Collections.disjoint(rebooted, up)) {
                 add(waits, new WitnessWait(REBOOT, span, setOf(up.stream().filter(rebooted::contains)), away));
             }
         }

@@ -116,6 +116,13 @@ class ExcusesTest {
     }
 
     @Test
+    void anIslandStillOwesTheOutcomeOfWhatItAccepted() {
+        story.call(APPENDER, PENDING);
+        story.fault(100, "kill", "s2", "s4").fault(100, "kill", "s3").after(60).find(ID, STILL_PENDING);
+        assertThat(endingAs(APPENDED)).containsExactly(Promise.ANSWER);
+    }
+
+    @Test
     void twoNodesWithAMajorityOfEveryShardAreNoIsland() {
         var three = List.of(new Event.Placement.Shard(Long.MIN_VALUE, List.of("s0", "s1", "s2")));
         var small = new HandMade().add(new Event.Placement(0, three)).after(100);
@@ -180,6 +187,12 @@ class ExcusesTest {
         story.place(KEY, "s0", "s1", "s2").call(probe(ID, step(APPEND, ID, LOG), step(READ, "", KEY)), PENDING);
         story.fault(8, "kill", "s1", "s2").after(20).find(ID, STILL_PENDING).find(ID, GAVE_UP);
         assertThat(endingAs(GAVE_UP)).containsExactly(Promise.FINISHED);
+    }
+
+    @Test
+    void norDoesOneThatWasOverBeforeTheCall() {
+        story.fault(8, "kill", "s1", "s2").after(9).call(APPENDER, PENDING).after(22).find(ID, GAVE_UP);
+        assertThat(endingAs(GAVE_UP)).containsExactlyInAnyOrder(Promise.FINISHED, Promise.PROGRESS);
     }
 
     @Test
