@@ -65,6 +65,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,7 @@ public final class InvocationService implements AutoCloseable {
     private final Invocations invocations;
     private final Renditions renditions;
     private final WarmUp warmUp;
+    private final SlowStart slowStart;
     private final Reports reports;
     private final Tracing tracing;
     private final InvocationStatistics statistics = new InvocationStatistics(InstantSource.system());
@@ -122,6 +124,7 @@ public final class InvocationService implements AutoCloseable {
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile boolean isWarm;
+    private volatile boolean hasBacklog;
 
     public InvocationService(Settings settings, Cluster cluster, MeterRegistry metrics) throws IOException {
         Transport transport = cluster.transport();
@@ -131,7 +134,7 @@ public final class InvocationService implements AutoCloseable {
         lodgings = new Lodgings(
                 memory, new SpillFolder(settings.spillFolder(), SPILL_OVER_MEMORY * settings.memoryBytes()), workers);
         heat = cluster.store().heat();
-        var slowStart = new SlowStart(settings.cores(), System::nanoTime);
+        slowStart = new SlowStart(settings.cores(), System::nanoTime);
         var habits = new Habits();
         var quotes = new Quotes(transport, cluster.maps(), cluster.liveness(), cluster.store(), workers, slowStart);
         var homes = new Homes(
@@ -233,6 +236,7 @@ public final class InvocationService implements AutoCloseable {
                         host,
                         new RetryPace(settings.cores(), System::nanoTime),
                         BootTime.read(),
+                        Instant.now(),
                         announce,
                         Thread::startVirtualThread,
                         System::nanoTime));
@@ -260,6 +264,11 @@ public final class InvocationService implements AutoCloseable {
     public void warmUp() {
         warmUp.run();
         isWarm = true;
+    }
+
+    /** Whether this node has yet to warm up, or to end the invocations that its homes had when it started. */
+    public boolean isCatchingUp() {
+        return !isWarm || hasBacklog;
     }
 
     /** Takes no more attempts, and waits for those that are here to end or move on, so that none has to be replayed. */
@@ -294,6 +303,10 @@ public final class InvocationService implements AutoCloseable {
             reports.send();
             breaker.tick();
             localHomes.review(isWarm);
+            hasBacklog = localHomes.hasBacklog();
+            if (hasBacklog) {
+                slowStart.startOver();
+            }
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
             throw Fatal.stop("the recovery of invocations broke", e);

@@ -57,6 +57,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Router router;
     private final Upkeep upkeep;
     private final Chore collector;
+    private volatile BooleanSupplier hasUrgentWork = () -> false;
     private boolean closed;
 
     /**
@@ -138,8 +139,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
     public void start() {
-        new PeerService(host, replicas, upkeep, new Ambition(host.transport().lag()), this::meetsPromotionConditions)
-                .serve();
+        var ambition = new Ambition(host.transport().lag(), () -> hasUrgentWork.getAsBoolean());
+        new PeerService(host, replicas, upkeep, ambition, this::meetsPromotionConditions).serve();
         new RequestService(host, replicas).serve();
         new Revival(host, replicas).serve();
         gauge("replicas", "Replicas running on this node", () -> replicas().size());
@@ -175,6 +176,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
         onApplied(upkeep::noticeSplit);
         upkeep.start();
         collector.start();
+    }
+
+    /** While the condition holds, this node is handed no lead merely because the map prefers it. It must not block. */
+    public void takeNoLeadBackWhile(BooleanSupplier condition) {
+        hasUrgentWork = condition;
     }
 
     /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */

@@ -147,7 +147,11 @@ public final class ShardCircuitBreaker {
 
     /** A shard that is {@link Status#DOWN} may only be very slow. If this holds as well, it has lost its majority. */
     public boolean holdersLookGone(KeyHash key) {
-        return shards.looksGone(shards.shardFor(key));
+        return holdersLookGone(shards.shardFor(key));
+    }
+
+    public boolean holdersLookGone(ShardId shard) {
+        return shards.looksGone(shard);
     }
 
     /** Whether the key's shard has its majority, and a slow disk in it. Its silence is then no outage. */

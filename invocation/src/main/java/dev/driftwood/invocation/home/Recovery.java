@@ -35,7 +35,7 @@ import org.slf4j.MDC;
  *
  * <p>Nothing here bears on safety. A wrong guess, or two replicas that both believe they lead, only makes rival
  * attempts, which the {@link Ledger} stops. Each replica times an invocation by its own monotonic clock, and the leader
- * writes that age to the log. So it survives failovers and restarts, and ignores the wall clock.
+ * writes that age to the log. So it survives failovers and restarts, and no time is read from the wall clock.
  */
 public final class Recovery {
     /** An attempt is quiet after this long without a report, times the number of attempts so far. */
@@ -84,6 +84,7 @@ public final class Recovery {
             Runner runner,
             RetryPace pace,
             Instant bootedAt,
+            Instant startedAt,
             Consumer<Entry> announce,
             Executor tasks,
             LongSupplier nanoTime) {}
@@ -99,6 +100,7 @@ public final class Recovery {
     private final ShardId home;
     private final Surroundings node;
     private final RecoveryPolicy policy;
+    private final Backlog backlog;
 
     private Map<Long, Watch> watches = new HashMap<>();
     private @Nullable State lastRead;
@@ -115,6 +117,7 @@ public final class Recovery {
         this.home = home;
         this.node = node;
         policy = new RecoveryPolicy(home, node);
+        backlog = new Backlog(node.startedAt(), now());
         agedAt = now();
     }
 
@@ -174,6 +177,11 @@ public final class Recovery {
         }
     }
 
+    /** Whether invocations from before this node's start have yet to be run again. */
+    public synchronized boolean hasBacklog() {
+        return backlog.hasWork();
+    }
+
     public synchronized int suspendedCount() {
         return lastRead == null ? 0 : lastRead.suspended().size();
     }
@@ -213,11 +221,16 @@ public final class Recovery {
 
     private void watch(State state) {
         boolean isHomeSilent = isHomeSilent(state);
+        if (!backlog.isOver()) {
+            boolean areHoldersGone = node.breaker().holdersLookGone(home);
+            backlog.see(state.index(), state.active(), state.suspended().keySet(), areHoldersGone, now());
+        }
         Map<Long, Watch> current = new HashMap<>();
         for (Unfinished invocation : state.active()) {
             Watch watch = watches.getOrDefault(invocation.sequence(), new Watch(now()));
             boolean isHomeDown = watch.seeSilenceOfHome(isHomeSilent) || (isHomeSilent && wereHoldersGone);
             watch.see(invocation.age(), isHomeDown, now());
+            watch.usedSinceRestart = backlog.timeUsedBy(invocation);
             watch.seeIntents(invocation.intents(), now());
             current.put(invocation.sequence(), watch);
         }

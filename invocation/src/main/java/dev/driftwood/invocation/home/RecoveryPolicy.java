@@ -61,7 +61,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     /** Returns what should be done about the invocation now, if anything. It never waits. */
     Optional<Task> nextStep(Unfinished invocation, Watch watch, Counters counters) {
-        if (watch.age().compareTo(QUIET) < 0 && invocation.closing().isEmpty()) {
+        if (watch.age().plus(watch.usedSinceRestart).compareTo(QUIET) < 0 && invocation.closing().isEmpty()) {
             return Optional.empty();
         }
         // Its last write must be settled before it can be replayed or failed, so both would only wait for that shard.
@@ -73,11 +73,11 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         }
         if (lastWrite == Status.DOWN) {
             // A suspension gives new time, which a shard that is only slow does not earn while the promise can be kept.
-            return isOnlySlow(invocation.lastWrite()) && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
+            return earnsNoTime(invocation.lastWrite(), watch) && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
                     ? Optional.empty()
                     : Optional.of(() -> suspend(invocation, invocation.lastWrite()));
         } else if (obstacle == Status.DOWN
-                && !isOnlySlow(invocation.blockedAt())
+                && !earnsNoTime(invocation.blockedAt(), watch)
                 && invocation.isBlockedAtWrite()
                 && invocation.intents() > 0
                 // A trigger's gets a successor, and so leaves the room for suspensions to those of clients.
@@ -103,6 +103,11 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     private boolean holdersLookGone(Optional<KeyHash> key) {
         return key.filter(node.breaker()::holdersLookGone).isPresent();
+    }
+
+    /** After a restart, a silent shard whose holders are heard is only slow to elect a leader. */
+    private boolean earnsNoTime(Optional<KeyHash> silent, Watch watch) {
+        return isOnlySlow(silent) || (watch.usedSinceRestart.isPositive() && !holdersLookGone(silent));
     }
 
     private boolean isOnlySlow(Optional<KeyHash> key) {

@@ -45,6 +45,9 @@ final class Watch {
     boolean isBeingHandled;
     boolean isAttemptExcused;
 
+    /** See {@link Backlog#timeUsedBy}. */
+    Duration usedSinceRestart = Duration.ZERO;
+
     private long seenAt;
     private long ageNanos;
     private long loggedNanos;
@@ -137,7 +140,7 @@ final class Watch {
      * written counts only once the invocation is unblocked, since only a suspension may wait without limit.
      */
     Duration timeUsed(boolean isUnblocked) {
-        long used = ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt);
+        long used = Math.max(usedSinceRestart.toNanos(), ofHome == null ? ageNanos : ofHome.nanosUsedSince(seenAt));
         return Duration.ofNanos(
                 ofShardToWrite != null && isUnblocked ? Math.min(used, ofShardToWrite.nanosUsedSince(seenAt)) : used);
     }

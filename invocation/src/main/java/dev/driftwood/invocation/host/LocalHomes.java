@@ -47,6 +47,11 @@ public final class LocalHomes {
         recoveries = current;
     }
 
+    /** See {@link Recovery#hasBacklog}. */
+    public boolean hasBacklog() {
+        return recoveries.values().stream().anyMatch(Recovery::hasBacklog);
+    }
+
     public int suspendedCount() {
         return groups.replicas().stream()
                 .filter(Replica::isLeader)

@@ -38,6 +38,13 @@ public final class SlowStart {
         }
     }
 
+    /** Takes the limit back to one call for each core, so that new calls leave the cores to those that were accepted before. */
+    public void startOver() {
+        if (progress() > 0) {
+            beginsAt = nanoTime.getAsLong() - 1;
+        }
+    }
+
     public void skip() {
         beginsAt = nanoTime.getAsLong() - TIME_TO_WARM.toNanos();
     }

@@ -303,6 +303,7 @@ class ClosingTest {
                 idle,
                 new RetryPace(1, now::get),
                 Instant.EPOCH,
+                Instant.EPOCH,
                 _ -> {},
                 Runnable::run,
                 now::get);

@@ -62,6 +62,7 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
                         this,
                         new RetryPace(2, () -> now),
                         bootedAt,
+                        Instant.EPOCH,
                         _ -> {},
                         Runnable::run,
                         () -> now));

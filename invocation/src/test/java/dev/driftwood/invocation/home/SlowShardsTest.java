@@ -42,6 +42,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private static final ShardId HOME = new ShardId(1);
     private static final ShardId WRITTEN = new ShardId(2);
     private static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
+    private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
     private final MemoryTable table = new MemoryTable();
     private final Homes homes = new Homes(this);
@@ -50,6 +51,8 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     private boolean isSilent;
     private boolean isStarting;
     private boolean isElecting;
+    private boolean areHoldersGone;
+    private Instant sentAt = STARTED_AT;
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(this, Runnable::run, () -> now);
@@ -70,6 +73,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
                     this,
                     new RetryPace(2, () -> now),
                     Instant.EPOCH,
+                    STARTED_AT,
                     _ -> {},
                     Runnable::run,
                     () -> now));
@@ -105,11 +109,74 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     /** Five nodes that started together on four busy cores took this long from listening to their first leaders. */
     @Test
-    @ExpectedToFail(issue = "After a restart on busy cores, outcomes can take over 30 s", with = "it has ended")
     void soDoesTheTimeThatColdNodesTakeToElectALeader() throws Exception {
         restartAndElectAfter(Duration.ofSeconds(13));
 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void evenForOneThatAppearsOnlyAsTheLogIsReplayed() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        electAfter(Duration.ofSeconds(13));
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(23));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void butNotForOneThatWasSentSince() throws Exception {
+        electAfter(Duration.ofSeconds(13));
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(34));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+    }
+
+    @Test
+    void norWhileTheOtherHoldersHaveYetToStart() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        areHoldersGone = true;
+        electAfter(Duration.ofSeconds(13));
+        areHoldersGone = false;
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(34));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+    }
+
+    @Test
+    void aSlowElectionInTheShardThatItWritesEarnsNoNewTime() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        electAfter(Duration.ofSeconds(2));
+        acceptAndBlock();
+        isSilent = true;
+        reviewUntil(Duration.ofSeconds(20));
+        isSilent = false;
+        reviewUntil(Duration.ofSeconds(23));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void newCallsAreHeldBackUntilThoseFromBeforeTheStartHaveEnded() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        electAfter(Duration.ofSeconds(2));
+        accept();
+        reviewUntil(Duration.ofSeconds(10));
+        assertThat(recovery.hasBacklog()).isTrue();
+
+        reviewUntil(Duration.ofSeconds(23));
+        assertThat(recovery.hasBacklog()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "After a restart on busy cores, outcomes can be late or half done", with = "a second attempt")
+    void oneThatHasWrittenIsRunAgainHoweverLongTheElectionTakes() throws Exception {
+        restartAndElectAfter(Duration.ofSeconds(23));
+
+        assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
     }
 
     @Test
@@ -161,20 +228,28 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     /** It runs until the promised time is over, which began when the holders could hear each other. */
     private void restartAndElectAfter(Duration time) throws HomeUnreachable, NotApplied {
+        sentAt = STARTED_AT.minusSeconds(5);
         acceptAndBlock();
+        electAfter(time);
+        reviewUntil(Watch.PROMISED_TIME);
+    }
+
+    private void electAfter(Duration time) throws NotApplied {
         isStarting = true;
         isElecting = true;
         reviewUntil(time);
         isElecting = false;
-        reviewUntil(Watch.PROMISED_TIME);
     }
 
     private void acceptAndBlock() throws HomeUnreachable {
+        homes.block(accept(), Blocked.newBuilder().setName("test/written").build());
+    }
+
+    private InvocationNumber accept() throws HomeUnreachable {
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
-        Request request = Request.newBuilder().setId("id").build();
-        var number = InvocationNumber.of(
+        Request request = Request.newBuilder().setId("id").setTimeMillis(sentAt.toEpochMilli()).build();
+        return InvocationNumber.of(
                 homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
-        homes.block(number, Blocked.newBuilder().setName("test/written").build());
     }
 
     private Entry entry() throws HomeUnreachable {
@@ -204,7 +279,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     @Override
     public boolean looksDown(ShardId shard) {
-        return false;
+        return areHoldersGone;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.driftwood.invocation.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,36 @@ class SlowStartTest {
         slowStart.begin();
 
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
+    }
+
+    @Test
+    void theLimitDoesNotRiseWhileOlderInvocationsWait() {
+        slowStart.startOver();
+        assertThat(mostOpenAtOnce()).isZero();
+
+        pass(Duration.ofSeconds(35));
+        slowStart.startOver();
+        assertThat(mostOpenAtOnce()).isEqualTo(2);
+        pass(Duration.ofSeconds(5));
+        assertThat(mostOpenAtOnce()).isEqualTo(8);
+    }
+
+    /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
+    @Test
+    @ExpectedToFail(issue = "Cold nodes can accept calls that write and then time out", with = "the last one's wait")
+    void aNodeThatIsStillSlowTakesNoMoreCallsThanItCanEndInTime() {
+        slowStart.begin();
+        int open = 0;
+        for (int second = 0; second < 20; second++) {
+            pass(Duration.ofSeconds(1));
+            for (int sent = 0; sent < 5; sent++) {
+                open += slowStart.tryOpen() ? 1 : 0;
+            }
+            slowStart.close();
+            open--;
+        }
+
+        assertThat(Duration.ofSeconds(open)).as("the last one's wait").isLessThan(Duration.ofSeconds(22));
     }
 
     private void pass(Duration time) {

@@ -49,6 +49,7 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.heat.ObjectHeat;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -121,6 +122,7 @@ final class SimulatedNode implements Recovery.Runner {
                 this,
                 new RetryPace(SimulatedCores.COUNT, world.time::now),
                 world.bootedAt,
+                Instant.EPOCH,
                 _ -> {},
                 tasks,
                 world.time::now);

@@ -3,10 +3,12 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.transport.Lag;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * When a node takes back the leads that the map means it to have: one at a time, and only while it keeps up. A node that
- * has just restarted is cold and still catching up. If it took them all at once, its shards would stall. Thread-safe.
+ * has just restarted is cold and still catching up. If it took them all at once, its shards would stall. Even one
+ * hand-over between cold nodes can leave a shard without a leader for seconds, so urgent work goes first. Thread-safe.
  */
 public final class Ambition {
     private static final Duration KEPT_UP_FOR = Duration.ofSeconds(2);
@@ -15,10 +17,12 @@ public final class Ambition {
     private static final Duration BETWEEN_LEADS = Duration.ofMillis(500);
 
     private final Lag lag;
+    private final BooleanSupplier hasUrgentWork;
     private Deadline nextLead = Deadline.after(Duration.ZERO);
 
-    public Ambition(Lag lag) {
+    public Ambition(Lag lag, BooleanSupplier hasUrgentWork) {
         this.lag = lag;
+        this.hasUrgentWork = hasUrgentWork;
     }
 
     /** A node that is falling behind must not be handed the leads of one that fell a moment sooner. */
@@ -27,7 +31,7 @@ public final class Ambition {
     }
 
     synchronized boolean takesAnother() {
-        if (!nextLead.hasPassed() || !keepsUp()) {
+        if (!nextLead.hasPassed() || !keepsUp() || hasUrgentWork.getAsBoolean()) {
             return false;
         }
         nextLead = Deadline.after(BETWEEN_LEADS);

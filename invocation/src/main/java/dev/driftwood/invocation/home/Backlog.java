@@ -1,0 +1,82 @@
+package dev.driftwood.invocation.home;
+
+import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The invocations that one home already had when this node started. Its {@link Recovery} guards it.
+ *
+ * <p>Their promised time runs from when the holders hear each other, and cold nodes can spend half of it on an election. No
+ * {@link Watch} sees that, since most of them appear only when the new leader has the log replayed. Each is older than this
+ * replica, so the time is never more than it has really used.
+ */
+final class Backlog {
+    /** Only what appears so soon after the log first moves can be old. So a gateway with a slow clock harms few calls. */
+    private static final Duration TIME_TO_REPLAY = Duration.ofSeconds(5);
+
+    private final Instant nodeStartedAt;
+    private final Set<Long> sequences = new HashSet<>();
+    private Set<Long> wereSuspended = Set.of();
+    private long firstIndex = Long.MIN_VALUE;
+    private long seenAt;
+    private long stoodStillUntil;
+    private long majoritySince;
+    private boolean hasWork;
+
+    Backlog(Instant nodeStartedAt, long now) {
+        this.nodeStartedAt = nodeStartedAt;
+        seenAt = now;
+        majoritySince = now;
+    }
+
+    /** Whether there is nothing more to see. */
+    boolean isOver() {
+        return sequences.isEmpty() && !isReplaying();
+    }
+
+    void see(long index, List<Unfinished> active, Set<Long> suspended, boolean holdersLookGone, long now) {
+        if (holdersLookGone || now - seenAt >= ShardCircuitBreaker.OUTAGE.toNanos()) {
+            majoritySince = now;
+        }
+        seenAt = now;
+        if (firstIndex == Long.MIN_VALUE || index == firstIndex) {
+            firstIndex = index;
+            stoodStillUntil = now;
+        }
+        // One that is resumed has new time. And a failure that could no longer be on time would only leave one half done.
+        List<Unfinished> old = active.stream()
+                .filter(invocation -> sequences.contains(invocation.sequence())
+                        || (isReplaying()
+                                && invocation.sentAt().isBefore(nodeStartedAt)
+                                && !wereSuspended.contains(invocation.sequence())))
+                .filter(_ -> timeWithMajority().compareTo(Watch.PROMISED_TIME) < 0)
+                .toList();
+        sequences.clear();
+        old.forEach(invocation -> sequences.add(invocation.sequence()));
+        wereSuspended = suspended;
+        hasWork = !holdersLookGone
+                && old.stream().anyMatch(invocation -> invocation.blocked().isEmpty());
+    }
+
+    /** How much of its promised time the invocation has used at least. That is zero unless it is one of these. */
+    Duration timeUsedBy(Unfinished invocation) {
+        return sequences.contains(invocation.sequence()) ? timeWithMajority() : Duration.ZERO;
+    }
+
+    /** Whether any of them needs nothing but CPU time to end. */
+    boolean hasWork() {
+        return hasWork;
+    }
+
+    private boolean isReplaying() {
+        return firstIndex == Long.MIN_VALUE || seenAt - stoodStillUntil < TIME_TO_REPLAY.toNanos();
+    }
+
+    private Duration timeWithMajority() {
+        return Duration.ofNanos(seenAt - majoritySince);
+    }
+}
