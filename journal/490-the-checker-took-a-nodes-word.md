@@ -37,6 +37,25 @@ These stay, because without them the check would be wrong:
 
 These stay for lack of time, and can hide a bug: a partly cut node counts as away; listings, large uploads and stalling downloads are not timed; 404s, 412s and listings are not compared with one another; a heap may grow by a quarter in a long outage; and `chaos record` does not see the map.
 
+## A second reading
+
+Somebody who had not written the change compared each rule with the checker before it. Two had become milder, and were undone:
+
+- **An island was excused from ANSWER, FINISHED and PROGRESS,** and before only from ISOLATED. It is so again, whatever the table above says. A long island can therefore fail a campaign, which shows a known issue.
+- **An outage that ended up to 10 s before a call was sent excused its failure,** if nobody had seen it pending. Only an outage in its life does.
+
+| The rest | Verdict |
+|---|---|
+| Saturated cores for a minute after a start | Stricter. Saturation used to excuse any call in a short fault, and calls between faults were not judged |
+| The narrowed rule for triggers | Stricter. They were not timed at all |
+| The three fixed limits, and a reboot with too many away | Stricter. All of that time was excused, as a node that was not ready |
+| Lock waiters and closing buckets | Only the new traffic has them |
+| `HandMade.SILENCE` | Right. Its cases mean a client that gave up, and a dropped connection is now a violation |
+| The changed cases of `IsolationChecksTest` and `ObjectChecksTest` | Each demands as much or more |
+
+`CampaignTest` and `OutageCampaignTest` can fail on a machine that is loaded enough, since a node now has only 10 s to listen before the 30 s run. At a load of 200 on 32 cores they passed, with 9 s and 22 s as their longest waits.
+But `CampaignTest` then judged no call for ISOLATED, since all were excused for saturation. `RaceCampaignTest` judges no time, but does judge REPLICATED and logged errors, which load could upset. It passed there too.
+
 ## Test
 
 `ExcusesTest` has a hand-made history for each rule. They use new fields of a fault, and were not run against the old checker. A death on a full disk and a logged error have no test of their own.

@@ -1,0 +1,21 @@
+# 581. Cold nodes handed over leads at the worst time
+
+## How it showed
+
+After six nodes had restarted on crowded cores, some 15 hand-overs failed within eight seconds of the first elections. Each held up its shard's writes, while invocations from before the restart were running out of time.
+
+## Cause
+
+A node takes back its leads once it lags no more than its peers, which is true when all are equally slow. A hand-over between such nodes outlasts its 0.8 s.
+
+## Fix
+
+A node takes back no lead until it has warmed up, and the invocations that its homes had at its start have ended. It still takes one from a node that is unwell or leaving, and stands in elections.
+
+## Test
+
+`UrgentWorkTest`, which fails without the fix. No test covers the line in `Node` that names the urgent work. [Journal 509](509-cold-nodes-end-invocations-late.md) has the runs.
+
+## Cost
+
+Leads stay uneven for up to 8 s longer after a start, and up to 30 s if there are such invocations.
