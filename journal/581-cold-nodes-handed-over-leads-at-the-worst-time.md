@@ -14,7 +14,7 @@ A node takes back no lead until it has warmed up, and the invocations that its h
 
 ## Test
 
-`UrgentWorkTest`, which fails without the fix. No test covers the line in `Node` that names the urgent work. [Journal 509](509-cold-nodes-end-invocations-late.md) has the runs.
+`ColdNodesTest.aNodeTakesALeadBackOnlyOnceItIsWarm`, which fails without the fix. No test covers the line in `Node` that says when a node is cold. [Journal 509](509-cold-nodes-end-invocations-late.md) has the runs.
 
 ## Cost
 

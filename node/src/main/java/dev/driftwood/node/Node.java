@@ -83,7 +83,7 @@ final class Node implements AutoCloseable {
 
         config.transport().tls().ifPresent(tls -> watchCertificates(tls, meters));
 
-        groups.takeNoLeadBackWhile(functions::isCatchingUp);
+        groups.coldWhile(functions::isCatchingUp);
         groups.start();
         membership.start();
         store.start();

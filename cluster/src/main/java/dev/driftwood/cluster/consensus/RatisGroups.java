@@ -57,7 +57,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Router router;
     private final Upkeep upkeep;
     private final Chore collector;
-    private volatile BooleanSupplier hasUrgentWork = () -> false;
+    private volatile BooleanSupplier isCold = () -> false;
     private boolean closed;
 
     /**
@@ -127,6 +127,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 reserve,
                 batching,
                 new AtomicBoolean(),
+                () -> isCold.getAsBoolean(),
                 metrics);
         replicas = new Replicas(host, running, replica -> appliedListeners.forEach(each -> each.accept(replica)));
         router = new Router(host, replicas);
@@ -139,7 +140,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Opens the replicas on the disk, in the background. They take part once witnesses have confirmed the disk. */
     public void start() {
-        var ambition = new Ambition(host.transport().lag(), () -> hasUrgentWork.getAsBoolean());
+        var ambition = new Ambition(host.transport().lag(), host.isCold());
         new PeerService(host, replicas, upkeep, ambition, this::meetsPromotionConditions).serve();
         new RequestService(host, replicas).serve();
         new Revival(host, replicas).serve();
@@ -178,9 +179,12 @@ public final class RatisGroups implements Groups, AutoCloseable {
         collector.start();
     }
 
-    /** While the condition holds, this node is handed no lead merely because the map prefers it. It must not block. */
-    public void takeNoLeadBackWhile(BooleanSupplier condition) {
-        hasUrgentWork = condition;
+    /**
+     * While the condition holds, this node's replicas are patient in elections, and it is handed no lead merely because the map
+     * prefers it. The condition must not block.
+     */
+    public void coldWhile(BooleanSupplier condition) {
+        isCold = condition;
     }
 
     /** Whether this node's replicas may take part in their groups. A compute node has none to hold back. */

@@ -261,7 +261,7 @@ public final class Raft implements AutoCloseable {
     /**
      * Call it a few times a second. A follower with a sound disk stays impatient, so that it soon replaces a leader whose disk has stalled.
      *
-     * @param isSwamped whether this replica is swamped, or needs one that is for a majority
+     * @param isSwamped whether this replica is cold or swamped, or needs a swamped one for a majority
      */
     public void allowForSlowness(boolean isSwamped) {
         boolean waitsForDisks = standing.needsSlowDisk() && (info.isLeader() || standing.hasSlowDisk());

@@ -11,8 +11,13 @@ import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
-/** What all the replicas on a node share. */
+/**
+ * What all the replicas on a node share.
+ *
+ * @param isCold whether the node has just started, and is still slow and has urgent work
+ */
 public record ReplicaHost(
         Identity identity,
         Transport transport,
@@ -24,6 +29,7 @@ public record ReplicaHost(
         DiskReserve reserve,
         BatchingPolicy batching,
         AtomicBoolean resigned,
+        BooleanSupplier isCold,
         MeterRegistry metrics) {
     public NodeId self() {
         return identity.id();

@@ -95,7 +95,8 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        return Candidacy.guard(division, new Configurations(division, state), needsSlowDisk());
+        boolean votesAreSlow = needsSlowDisk() || host.isCold().getAsBoolean();
+        return Candidacy.guard(division, new Configurations(division, state), votesAreSlow);
     }
 
     /** Whether the group has no majority without a slow disk. */

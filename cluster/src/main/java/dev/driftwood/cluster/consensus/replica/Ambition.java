@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 /**
  * When a node takes back the leads that the map means it to have: one at a time, and only while it keeps up. A node that
  * has just restarted is cold and still catching up. If it took them all at once, its shards would stall. Even one
- * hand-over between cold nodes can leave a shard without a leader for seconds, so urgent work goes first. Thread-safe.
+ * hand-over between cold nodes can leave a shard without a leader for seconds, so a cold node takes none. Thread-safe.
  */
 public final class Ambition {
     private static final Duration KEPT_UP_FOR = Duration.ofSeconds(2);
@@ -17,12 +17,12 @@ public final class Ambition {
     private static final Duration BETWEEN_LEADS = Duration.ofMillis(500);
 
     private final Lag lag;
-    private final BooleanSupplier hasUrgentWork;
+    private final BooleanSupplier isCold;
     private Deadline nextLead = Deadline.after(Duration.ZERO);
 
-    public Ambition(Lag lag, BooleanSupplier hasUrgentWork) {
+    public Ambition(Lag lag, BooleanSupplier isCold) {
         this.lag = lag;
-        this.hasUrgentWork = hasUrgentWork;
+        this.isCold = isCold;
     }
 
     /** A node that is falling behind must not be handed the leads of one that fell a moment sooner. */
@@ -31,7 +31,7 @@ public final class Ambition {
     }
 
     synchronized boolean takesAnother() {
-        if (!nextLead.hasPassed() || !keepsUp() || hasUrgentWork.getAsBoolean()) {
+        if (!nextLead.hasPassed() || !keepsUp() || isCold.getAsBoolean()) {
             return false;
         }
         nextLead = Deadline.after(BETWEEN_LEADS);

@@ -207,7 +207,7 @@ public final class Upkeep implements AutoCloseable {
                         .ifPresent(
                                 leader -> errand(replica.group(), new Mending(host, replicas, replica, leader)::run));
             } else {
-                replica.raft().allowForSlowness(reliesOnSwampedNodes(replica));
+                replica.raft().allowForSlowness(host.isCold().getAsBoolean() || reliesOnSwampedNodes(replica));
                 if (!full) {
                     replica.compaction().runIfDue();
                 }
