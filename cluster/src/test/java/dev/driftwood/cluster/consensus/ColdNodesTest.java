@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -50,6 +51,21 @@ class ColdNodesTest {
             cluster.node(0).stop();
 
             cluster.runUntil(candidate::leads);
+        }
+    }
+
+    @Test
+    void aReplicaIsPatientOnlyWhileItsNodeIsCold() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            var settings =
+                    Gates.serverOf(cluster.node(0).replica().orElseThrow()).properties();
+
+            cluster.node(0).groups().coldWhile(() -> true);
+            cluster.runUntil(() -> settings.maxRpcTimeoutMs() > 4000);
+
+            cluster.node(0).groups().coldWhile(() -> false);
+            cluster.runUntil(() -> settings.maxRpcTimeoutMs() < 2000);
         }
     }
 
