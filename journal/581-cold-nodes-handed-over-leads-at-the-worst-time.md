@@ -10,7 +10,7 @@ A node takes back its leads once it lags no more than its peers, which is true w
 
 ## Fix
 
-A node takes back no lead until it has warmed up, and the invocations that its homes had at its start have ended. It still takes one from a node that is unwell or leaving, and stands in elections.
+A node takes back no lead until it has warmed up, and the invocations that its homes had at its start have ended. Nor does it take one from a node that is merely swamped, as cold nodes are in turn. It still takes one from a node that is leaving, damaged or full, and stands in elections.
 
 ## Test
 

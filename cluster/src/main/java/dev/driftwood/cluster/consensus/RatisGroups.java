@@ -180,8 +180,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     /**
-     * While the condition holds, this node's replicas are patient in elections, and it is handed no lead merely because the map
-     * prefers it. The condition must not block.
+     * While the condition holds, this node's replicas are patient in elections, and it is handed a lead only by a node that is
+     * leaving or cannot lead. The condition must not block.
      */
     public void coldWhile(BooleanSupplier condition) {
         isCold = condition;

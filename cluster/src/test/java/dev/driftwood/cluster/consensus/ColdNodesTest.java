@@ -81,7 +81,7 @@ class ColdNodesTest {
             cold.tap(LocalReplica.STATUS, (request, caller, node) -> {
                 var status = node.handle(request, caller);
                 offers.addAndGet(request.getOffersLead() ? 1 : 0);
-                taken.compareAndSet(false, status.getTakesLead());
+                taken.compareAndSet(false, status.getTakesLead() || status.getKeepsUp());
                 return status;
             });
 

@@ -25,13 +25,13 @@ public final class Ambition {
         this.isCold = isCold;
     }
 
-    /** A node that is falling behind must not be handed the leads of one that fell a moment sooner. */
+    /** A node that is cold or falling behind must not be handed the leads of one that fell a moment sooner. */
     boolean keepsUp() {
-        return lag.keptUpFor().compareTo(KEPT_UP_FOR) >= 0;
+        return !isCold.getAsBoolean() && lag.keptUpFor().compareTo(KEPT_UP_FOR) >= 0;
     }
 
     synchronized boolean takesAnother() {
-        if (!nextLead.hasPassed() || !keepsUp() || isCold.getAsBoolean()) {
+        if (!nextLead.hasPassed() || !keepsUp()) {
             return false;
         }
         nextLead = Deadline.after(BETWEEN_LEADS);
