@@ -19,14 +19,6 @@ final class StarvationDetector {
     /** A node that is behind has work for at least one core, so if it uses less than this, it is not being given more. */
     private static final double STARVED_BELOW_CORES = 0.4;
 
-    /**
-     * A node that has just started falls behind while it loads its code. Peers that started with it do so at other moments, so
-     * on a crowded host each in turn would seem to lag alone, and they would all drop their work.
-     */
-    private static final double COLD_AND_STARVED_BELOW_CORES = 0.18;
-
-    private static final long COLD_NANOS = Duration.ofMinutes(1).toNanos();
-
     private static final long SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
 
     private static final double WELL_ABOVE_CORES = 0.5;
@@ -39,7 +31,6 @@ final class StarvationDetector {
 
     private final LongSupplier cpuNanos;
     private final Consumer<Duration> spin;
-    private final long startedAt;
     private long probedAt;
     private long sampledAt;
     private long sampledCpu;
@@ -54,7 +45,6 @@ final class StarvationDetector {
     StarvationDetector(LongSupplier cpuNanos, Consumer<Duration> spin, long now) {
         this.spin = spin;
         this.cpuNanos = cpuNanos;
-        startedAt = now;
         sampledAt = now;
         sampledCpu = cpuNanos.getAsLong();
     }
@@ -86,8 +76,7 @@ final class StarvationDetector {
             }
         }
         boolean wasStarved = isStarved;
-        double least = now - startedAt < COLD_NANOS ? COLD_AND_STARVED_BELOW_CORES : STARVED_BELOW_CORES;
-        if (cores < least && (hasBeenSwamped || (isStarved && isBehind))) {
+        if (cores < STARVED_BELOW_CORES && (hasBeenSwamped || (isStarved && isBehind))) {
             starvedUntil = now + RETRY_NANOS;
             isStarved = true;
         }

@@ -98,16 +98,6 @@ class LagTest {
     }
 
     @Test
-    void aThirdOfACoreStarvesOnlyANodeThatHasHadTimeToLoadItsCode() {
-        cores = 0.3;
-        pass(Duration.ofSeconds(59), LONG, SHORT);
-        assertThat(lag.isStarved()).isFalse();
-
-        pass(Duration.ofSeconds(2), LONG, SHORT);
-        assertThat(lag.isStarved()).isTrue();
-    }
-
-    @Test
     void sheddingItsWorkDoesNotMakeAStarvedNodeWellButGettingCpuDoes() {
         cores = 0.1;
         pass(Duration.ofSeconds(2), LONG, SHORT);
