@@ -21,14 +21,30 @@ its failure could only begin at 30 s.
 
 Those 8 s are gone.
 
-**Still open:** the time before the first answer counts as 3 s, however long it was. We designed counting it from when the holders could hear each other, and did not build it.
-A replica that has just started cannot tell that moment, nor whether the others carried on without it, and most invocations appear in its table only as the log is replayed.
-Each rule that we found would fail young invocations after an ordinary restart of one node. In the run above it would also have failed some that had written and then succeeded.
-The campaigns of churn, seeds 6013 and 6014, were not run again.
+The election counts as well. An invocation that was sent before the node started, and appears as the log is replayed, has used at least the time since its replica could hear the other holders
+(`Backlog`). It is older than that replica, so young invocations are safe. A slow election in a shard that it writes earns it no suspension. Past 30 s neither rule applies, since a failure could not be on time.
+Journals [580](580-new-calls-competed-with-those-from-before-a-restart.md), [581](581-cold-nodes-handed-over-leads-at-the-worst-time.md) and [583](583-elections-among-cold-nodes-timed-out.md) take away three causes of delay.
+
+We restarted all seven nodes twice under load, on two cores that other work shared. Each row is one run, so small differences mean nothing.
+
+| Code | Late outcomes | Longest | Failed after writing |
+|---|---|---|---|
+| Before | 2 | 38.2 s | 8 |
+| With `Backlog`, 580 and most of 581 | 2 | 32.6 s | 1 |
+| And no starvation above 0.18 of a core in the first minute | 11 | 36.4 s | 17 |
+| And 583 | 7 | 36.1 s | 14 |
+| All of 580, 581 and 583, with starvation as it was | 0 | 28.2 s | 15 |
+
+On two cores most nodes take themselves for [starved](78-a-starved-node-does-only-consensus.md), and give up after 8 s with no second attempt. Sparing cold nodes that verdict was worse, probably because they then keep serving
+their clients, so we undid it. Nor are searches for leaders the cost: we counted at most 65 calls a second at a node.
+
+**Still open:** with a third of a core, a node takes 10 to 15 s from listening to having its replicas open, and the samples that we took showed it loading classes and starting Ratis. That time is not counted, because the
+node cannot tell whether the others were up. And what has written fails if the elections leave it no time. The campaigns of churn, seeds 6013 and 6014, were not run again.
 
 ## Test
 
-`SlowShardsTest.theTimeUntilARestartedNodeIsReadyCounts` fails without the fix. It replaces a case of `WatchTest` that pinned the 8 s. `soDoesTheTimeThatColdNodesTakeToElectALeader` is expected to fail.
+In `SlowShardsTest`, `theTimeUntilARestartedNodeIsReadyCounts`, `soDoesTheTimeThatColdNodesTakeToElectALeader`, `evenForOneThatAppearsOnlyAsTheLogIsReplayed` and
+`aSlowElectionInTheShardThatItWritesEarnsNoNewTime` fail without their fixes. `oneThatHasWrittenIsRunAgainHoweverLongTheElectionTakes` is expected to fail. It passed before the election counted, and is the price of that.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Seven nodes restarted under load on two cores. For over 20 s after its replicas were open, a node knew no leader for a third of its groups, and their terms kept rising.
+Seven nodes restarted under load on two cores, in a build that did not take them for starved. For over 20 s after its replicas were open, a node knew no leader for a third of its groups, and their terms kept rising.
 Invocations from before the restart were given up on before a second attempt could end.
 
 ## Cause
