@@ -47,7 +47,8 @@ final class Backlog {
             firstIndex = index;
             stoodStillUntil = now;
         }
-        // One that is resumed has new time. And a failure that could no longer be on time would only leave one half done.
+        // One that is resumed has new time. And a failure that could no longer be on time would only leave one half
+        // done.
         List<Unfinished> old = active.stream()
                 .filter(invocation -> sequences.contains(invocation.sequence())
                         || (isReplaying()

@@ -61,7 +61,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
 
     /** Returns what should be done about the invocation now, if anything. It never waits. */
     Optional<Task> nextStep(Unfinished invocation, Watch watch, Counters counters) {
-        if (watch.age().plus(watch.usedSinceRestart).compareTo(QUIET) < 0 && invocation.closing().isEmpty()) {
+        if (watch.age().plus(watch.usedSinceRestart).compareTo(QUIET) < 0
+                && invocation.closing().isEmpty()) {
             return Optional.empty();
         }
         // Its last write must be settled before it can be replayed or failed, so both would only wait for that shard.
@@ -73,7 +74,8 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
         }
         if (lastWrite == Status.DOWN) {
             // A suspension gives new time, which a shard that is only slow does not earn while the promise can be kept.
-            return earnsNoTime(invocation.lastWrite(), watch) && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
+            return earnsNoTime(invocation.lastWrite(), watch)
+                            && watch.timeUsed(false).compareTo(Watch.PROMISED_TIME) < 0
                     ? Optional.empty()
                     : Optional.of(() -> suspend(invocation, invocation.lastWrite()));
         } else if (obstacle == Status.DOWN

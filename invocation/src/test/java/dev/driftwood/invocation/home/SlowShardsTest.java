@@ -172,7 +172,9 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     }
 
     @Test
-    @ExpectedToFail(issue = "After a restart on busy cores, outcomes can be late or half done", with = "a second attempt")
+    @ExpectedToFail(
+            issue = "After a restart on busy cores, outcomes can be late or half done",
+            with = "a second attempt")
     void oneThatHasWrittenIsRunAgainHoweverLongTheElectionTakes() throws Exception {
         restartAndElectAfter(Duration.ofSeconds(23));
 
@@ -247,7 +249,10 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     private InvocationNumber accept() throws HomeUnreachable {
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
-        Request request = Request.newBuilder().setId("id").setTimeMillis(sentAt.toEpochMilli()).build();
+        Request request = Request.newBuilder()
+                .setId("id")
+                .setTimeMillis(sentAt.toEpochMilli())
+                .build();
         return InvocationNumber.of(
                 homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
     }

@@ -191,7 +191,11 @@ class ExcusesTest {
 
     @Test
     void norDoesOneThatWasOverBeforeTheCall() {
-        story.fault(8, "kill", "s1", "s2").after(9).call(APPENDER, PENDING).after(22).find(ID, GAVE_UP);
+        story.fault(8, "kill", "s1", "s2")
+                .after(9)
+                .call(APPENDER, PENDING)
+                .after(22)
+                .find(ID, GAVE_UP);
         assertThat(endingAs(GAVE_UP)).containsExactlyInAnyOrder(Promise.FINISHED, Promise.PROGRESS);
     }
 
