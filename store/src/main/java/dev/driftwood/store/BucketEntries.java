@@ -3,6 +3,7 @@ package dev.driftwood.store;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section;
@@ -41,16 +42,14 @@ record BucketEntries(Catalog catalog) implements BucketIds {
     }
 
     @Override
-    public long leasedId(String bucket, Deadline deadline) {
-        return find(bucket, deadline).map(Bucket::id).orElse(0L);
-    }
-
-    @Override
-    public long settledId(String bucket, Deadline deadline) {
-        return catalog.change(deadline, transaction -> transaction.get(BUCKETS, bucket))
-                .filter(BucketEntries::isLive)
-                .map(entry -> entry.value().getId())
-                .orElse(0L);
+    public BucketSighting sight(String bucket, Deadline deadline) {
+        Snapshot snapshot = catalog.leased()
+                .filter(leased -> liveIn(leased, bucket).isPresent())
+                .orElseGet(() -> catalog.latest(deadline));
+        return BucketSighting.newBuilder()
+                .setId(liveIn(snapshot, bucket).map(entry -> entry.value().getId()).orElse(0L))
+                .setSeenIn(snapshot.revisionFor(BUCKETS, bucket))
+                .build();
     }
 
     /** It renews the lease if it can, and otherwise answers from what this node has seen. */

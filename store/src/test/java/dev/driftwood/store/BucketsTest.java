@@ -294,6 +294,55 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aBucketThatIsMadeAgainAfterARevivalLostItsCreationKeepsItsObjectsThroughTheNext() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
+
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        assertThat(c.store().open(log, deadline())).isPresent();
+        assertThat(c.store()
+                        .list(new Listing.Request(log.bucket(), "", "", "", 10), deadline())
+                        .objects())
+                .hasSize(1);
+        b.store().write(new Mutation.Append(log, TEXT), deadline());
+        assertThat(c.read(log)).isEqualTo(TEXT.concat(TEXT).toByteArray());
+    }
+
+    @Test
+    void theObjectsOfABucketWhoseCreationARevivalHasLostAreNotCollected() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        deleteTheBucketBehindAReplicasBack(PHOTO).run();
+
+        a.store().start();
+        // Names are taken in order, so the collector has then judged both.
+        eventually().until(() -> !isInTheTable(PHOTO));
+
+        assertThat(isInTheTable(log)).as("the object that nobody deleted").isTrue();
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    void anObjectOfADeletedBucketStaysHiddenThroughRevivalsOfTheMapsGroup() {
+        Runnable revival = deleteTheBucketBehindAReplicasBack(PHOTO);
+        rig.log.leaveAReplicaOfTheMapBehind().run();
+        assertThat(b.store().createBucket(BUCKET, deadline())).isTrue();
+        rig.log.leaveAReplicaOfTheMapBehind().run();
+        assertThat(new BucketSettings(b.store().catalog()).set(BUCKET, "policy", Optional.of(TEXT), deadline()))
+                .isTrue();
+        revival.run();
+
+        assertThat(c.store().open(PHOTO, deadline())).isEmpty();
+        assertThat(objects().objects()).isEmpty();
+        var once = new Mutation.Put(PHOTO, TEXT, Metadata.NONE, new Condition.Absent());
+        assertThat(c.store().write(once, deadline())).isInstanceOf(WriteResult.Written.class);
+    }
+
+    @Test
     void aNodeThatHasSeenOnlyTheOldBucketHidesNoObjectOfTheNewOneAfterARevival() {
         assertThat(outsider.store().bucketExists(BUCKET, deadline())).isTrue();
         outsider.groups().intercept((_, machine, _) -> failIf(machine.equals(CatalogMachine.ID)));
@@ -393,6 +442,18 @@ class BucketsTest extends StoreScenario {
         Stream.of(objects).forEach(name -> a.store().write(new Mutation.Delete(name, Condition.ALWAYS), deadline()));
         assertThat(delete()).isEqualTo(BucketRemoval.REMOVED);
         return revival;
+    }
+
+    /** Only the outsider and the map's group hear of the bucket. Then the one is cut off, and the other is revived. */
+    private void writeToABucketWhoseCreationIsLost(ObjectName name) {
+        Runnable revival = rig.log.leaveAReplicaOfTheMapBehind();
+        outsider.groups()
+                .intercept((to, machine, _) -> failIf(machine.equals(CatalogMachine.ID) && !to.equals(GroupId.MAP)));
+        assertThatThrownBy(() -> outsider.store().createBucket(name.bucket(), Deadline.after(Duration.ofSeconds(2))))
+                .isInstanceOf(StoreException.OutcomeUnknown.class);
+        assertThat(outsider.store().write(textAt(name), deadline())).isInstanceOf(WriteResult.Written.class);
+        outsider.groups().intercept((_, _, _) -> failIf(true));
+        revival.run();
     }
 
     private static Mutation textAt(ObjectName name) {

@@ -55,6 +55,7 @@ public final class Snapshot {
         return SegmentRevision.newBuilder()
                 .setSegment(segment.number())
                 .setRevision(segment.revision())
+                .addAllEraEnds(segment.entries().getEraEndsList())
                 .build();
     }
 

@@ -115,7 +115,12 @@ public final class Transaction {
         if (!written.containsKey(number) && written.size() == MAX_SEGMENTS_WRITTEN) {
             throw new IllegalStateException("a transaction may write " + MAX_SEGMENTS_WRITTEN + " entries");
         }
-        return written.computeIfAbsent(number, _ -> base.segment(number).entries().toBuilder());
+        return written.computeIfAbsent(number, _ -> successorOf(base.segment(number)));
+    }
+
+    private CatalogEntries.Builder successorOf(Segment segment) {
+        CatalogEntries.Builder next = segment.entries().toBuilder();
+        return segment.revision() < leastNewRevision ? next.addEraEnds(segment.revision()) : next;
     }
 
     private void dependOn(int number) {

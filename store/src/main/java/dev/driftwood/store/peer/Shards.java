@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Answerer;
 import dev.driftwood.cluster.consensus.Context;
@@ -135,18 +137,17 @@ public final class Shards {
     private Located locate(KeyHash key, Answerer by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
         boolean isOrphan = located.getMayBeOrphan()
-                && located.getVersion().getBucketId()
-                        != buckets.leasedId(BucketIds.bucketOf(locate.getName()), deadline);
+                && Orphans.isOfADeletedBucket(located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 
     public Scanned scan(KeyHash key, Scan scan, Deadline deadline) {
         Scanned scanned = query(key, Query.newBuilder().setScan(scan), Scanned.parser(), deadline);
-        if (!scanned.getNeedsBucketId()) {
+        if (!scanned.getNeedsBucket()) {
             return scanned;
         }
-        long bucketId = buckets.leasedId(BucketIds.bucketOf(scan.getPrefix()), deadline);
-        return scan(key, scan.toBuilder().setBucketId(bucketId).build(), deadline);
+        BucketSighting bucket = buckets.sight(BucketIds.bucketOf(scan.getPrefix()), deadline);
+        return scan(key, scan.toBuilder().setBucket(bucket).build(), deadline);
     }
 
     /** Empty unless a version that is still kept reads from this file. */

@@ -3,6 +3,7 @@ package dev.driftwood.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.store.object.Metadata;
@@ -62,9 +63,13 @@ final class KeyChange {
         this.name = write.getNameBytes();
         this.head = Rows.get(table, Keys.head(name), Version.parser());
         this.current =
-                head.filter(version -> write.getBucketId() == 0 || !Orphans.include(version, era, write.getBucketId()));
+                head.filter(version -> !write.hasAdmittedBy() || !Orphans.include(version, era, bucketOf(write)));
         this.tombstone = head.isPresent() ? Optional.empty() : Rows.get(table, Keys.tombstone(name), Version.parser());
         this.previous = head.or(() -> tombstone).orElseGet(this::forgotten);
+    }
+
+    private static BucketSighting bucketOf(Write write) {
+        return BucketSighting.newBuilder().setId(write.getBucketId()).setSeenIn(write.getAdmittedBy()).build();
     }
 
     /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
@@ -108,7 +113,6 @@ final class KeyChange {
         return publish(Version.newBuilder()
                 .setNumber(number)
                 .setChain(number)
-                .setBucketId(write.getBucketId())
                 .setSize(sizeOf(content))
                 .setEtag(content.getEtag())
                 .setContentType(write.hasAppend() ? Metadata.NONE.contentType() : write.getContentType())
@@ -188,6 +192,7 @@ final class KeyChange {
     }
 
     private WriteResult publish(Version.Builder next) {
+        next.setBucketId(write.getBucketId()).setAdmittedAt(write.getAdmittedBy().getRevision());
         Version version =
                 VersionTimes.date(next, previous, write.getModifiedMillis()).build();
         table.put(Keys.head(name), version.toByteString());

@@ -1,23 +1,40 @@
 package dev.driftwood.store.shard;
 
 import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.SegmentRevision;
 import dev.driftwood.store.wire.Version;
+import java.util.stream.Stream;
 
 /**
  * An orphan is an object of a bucket that has been deleted. It is treated as absent until it is collected.
  *
  * <p><b>Why none is shown.</b> A bucket is deleted only when it is empty, so an object outlives it only if a revival loses the
- * object's delete. Such a version is from an earlier era than its shard, as its number shows. It counts only if it has the
- * id of the bucket that has its name now. No other version needs that check, so no other read needs the catalog.
+ * object's delete. Such a version is from an earlier era than its shard, as its number shows, and is checked against the
+ * catalog. No other version needs that check, so no other read needs the catalog.
+ *
+ * <p><b>Why nothing else is taken for one.</b> That the catalog lacks a bucket proves nothing, since a revival can lose its
+ * creation. So the state that lacks it must also have been built on the one in which the version's writer found it. Then
+ * only a deletion can have removed it, however old that state is.
  */
-final class Orphans {
+public final class Orphans {
     private Orphans() {}
 
     static boolean mayInclude(Version version, Era shardsEra) {
         return version.getBucketId() != 0 && version.getNumber() < KeyChange.firstNumberIn(shardsEra);
     }
 
-    static boolean include(Version version, Era shardsEra, long liveBucketId) {
-        return mayInclude(version, shardsEra) && version.getBucketId() != liveBucketId;
+    static boolean include(Version version, Era shardsEra, BucketSighting bucket) {
+        return mayInclude(version, shardsEra) && isOfADeletedBucket(version, bucket);
+    }
+
+    public static boolean isOfADeletedBucket(Version version, BucketSighting bucket) {
+        return version.getBucketId() != bucket.getId() && isBuiltOn(bucket.getSeenIn(), version.getAdmittedAt());
+    }
+
+    /** Within one era of the catalog's primary, each revision of a segment is built on all lower ones. */
+    private static boolean isBuiltOn(SegmentRevision state, long revision) {
+        return Stream.concat(state.getEraEndsList().stream(), Stream.of(state.getRevision()))
+                .anyMatch(last -> Era.of(last).equals(Era.of(revision)) && revision <= last);
     }
 }

@@ -172,11 +172,11 @@ public final class ShardView {
                 continue;
             }
             Version version = Rows.parse(row.value(), Version.parser());
-            if (!request.hasBucketId() && mayBeOrphan(version)) {
-                page.reply.clear().setNeedsBucketId(true);
+            if (!request.hasBucket() && mayBeOrphan(version)) {
+                page.reply.clear().setNeedsBucket(true);
                 return end;
             }
-            if (Orphans.include(version, era, request.getBucketId())) {
+            if (Orphans.include(version, era, request.getBucket())) {
                 continue;
             }
             Optional<ByteString> common = commonPrefix(name, request);

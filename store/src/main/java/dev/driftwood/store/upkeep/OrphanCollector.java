@@ -1,6 +1,8 @@
 package dev.driftwood.store.upkeep;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.store.shard.Orphans;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
@@ -29,8 +31,7 @@ import org.slf4j.LoggerFactory;
  * Deletes the objects that a revival has brought back into deleted buckets, where no client can find them. Each holder goes
  * once through a shard that it finds in a new era.
  *
- * <p><b>Why it is safe.</b> A version is read before the catalog is, so its bucket had been created by then. If the catalog has
- * no such bucket, that has been deleted, and no id is used again. The delete names the version, so it hits no later one.
+ * <p><b>Why it is safe.</b> It takes only what {@link Orphans} proves to have been deleted before. The delete names the version, so it hits no later one.
  */
 final class OrphanCollector implements Chore.Round {
     private static final Logger log = LoggerFactory.getLogger(OrphanCollector.class);
@@ -88,13 +89,11 @@ final class OrphanCollector implements Chore.Round {
     /** Returns whether none of them is left. */
     private boolean deleteOrphans(ShardId shard, Batch batch) throws GroupFailure {
         Deadline deadline = Deadline.after(PATIENCE);
-        var settledIds = new HashMap<String, Long>();
+        var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
         batch.suspects().versions().forEach((name, version) -> {
-            String bucket = BucketIds.bucketOf(name);
-            if (version.getBucketId() != buckets.leasedId(bucket, deadline)
-                    && version.getBucketId()
-                            != settledIds.computeIfAbsent(bucket, _ -> buckets.settledId(bucket, deadline))) {
+            BucketSighting bucket = sightings.computeIfAbsent(BucketIds.bucketOf(name), each -> buckets.sight(each, deadline));
+            if (Orphans.isOfADeletedBucket(version, bucket)) {
                 deletes.addCommands(deletionOf(name, version, batch.clock()));
             }
         });
