@@ -25,4 +25,9 @@ On three real nodes, 24 objects in two live buckets were all read a minute after
 ## Cost
 
 Nine bytes in each write and each version. An object from before its shard's last revival is read only under a lease on the catalog, and a listing that meets one asks that shard twice.
-A holder reads the current versions of a revived shard once after each start. If a revival loses a bucket's creation from the catalog, its objects go with it. `Write`, `Version`, `Located`, `Scan` and `Scanned` have a new field each.
+A holder reads the current versions of a revived shard once after each start. `Write`, `Version`, `Located`, `Scan` and `Scanned` have a new field each.
+
+## What was tried against it
+
+A second reader had a revival lose a bucket's creation, and this fix then hid and deleted its saved objects. [Entry 620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) narrows the rule.
+By reading, every write to a bucket gets its id from its pass in `Commit`, and the collector's delete names the version and keeps to its shard's range.

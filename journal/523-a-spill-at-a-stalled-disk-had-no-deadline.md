@@ -24,3 +24,8 @@ The cache of prepared modules was left alone. Only the lab's clusters have one, 
 
 A change of threads for each spill, and one more mapping when it is read. Neither was measured. A continuation that a stalled write holds keeps its memory until the disk answers, though its budget is free by then.
 If the kernel drops a spill's pages between their loading and their use, and the disk stalls just then, that read still waits.
+
+## What was tried against it
+
+A second reader followed the hand-over by reading: whichever side wins the claim, the continuation is closed once, and never while it is being written.
+Asking a lost continuation for its size throws, which breaks the attempt as shipping a damaged spill does.

@@ -20,3 +20,8 @@ The rule is now `Roster.isNewsTo`, which both use. The test's faults, seeds, lim
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader agrees, from the code, that the test was wrong. `Reporter` had this very rule before, and tries it every second. `MapMachine` takes a report with an equal index, and `Group.withVoters` then lets the newcomer go.
+The stand-in now applies the same rule at the leader alone, and `settle` asks the same within the same time. It still hears of a new index from any replica, as it did before, which a real map does not.

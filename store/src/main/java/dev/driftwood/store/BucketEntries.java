@@ -3,7 +3,6 @@ package dev.driftwood.store;
 import static dev.driftwood.store.wire.BucketState.DELETED;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.store.catalog.Catalog;
 import dev.driftwood.store.catalog.Section;
@@ -15,6 +14,7 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.wire.BucketRecord;
+import dev.driftwood.store.wire.BucketSighting;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -47,7 +47,9 @@ record BucketEntries(Catalog catalog) implements BucketIds {
                 .filter(leased -> liveIn(leased, bucket).isPresent())
                 .orElseGet(() -> catalog.latest(deadline));
         return BucketSighting.newBuilder()
-                .setId(liveIn(snapshot, bucket).map(entry -> entry.value().getId()).orElse(0L))
+                .setId(liveIn(snapshot, bucket)
+                        .map(entry -> entry.value().getId())
+                        .orElse(0L))
                 .setSeenIn(snapshot.revisionFor(BUCKETS, bucket))
                 .build();
     }

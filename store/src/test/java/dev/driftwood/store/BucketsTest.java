@@ -23,6 +23,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -324,6 +325,23 @@ class BucketsTest extends StoreScenario {
         assertThat(isInTheTable(log)).as("the object that nobody deleted").isTrue();
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
         assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "After two revivals, a deleted object can show in the next bucket of that name",
+            with = "the deleted object")
+    void anObjectThatOutlivedItsBucketsLostCreationIsNotShownOnceItsNextBucketHasBeenDeleted() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+        b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
+        assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
+        revival.run();
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+
+        assertThat(c.store().open(log, deadline())).as("the deleted object").isEmpty();
     }
 
     @Test

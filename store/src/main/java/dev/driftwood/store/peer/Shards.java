@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.driftwood.store.shard.Orphans;
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Answerer;
 import dev.driftwood.cluster.consensus.Context;
@@ -28,9 +26,11 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.Commands;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.store.shard.Orphans;
 import dev.driftwood.store.shard.Results;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Locate;
 import dev.driftwood.store.wire.Located;
@@ -137,7 +137,8 @@ public final class Shards {
     private Located locate(KeyHash key, Answerer by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
         boolean isOrphan = located.getMayBeOrphan()
-                && Orphans.isOfADeletedBucket(located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
+                && Orphans.isOfADeletedBucket(
+                        located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }
 

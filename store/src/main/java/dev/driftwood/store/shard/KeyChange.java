@@ -3,13 +3,13 @@ package dev.driftwood.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Table;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.object.WriteResult.Reason;
 import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Content;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Expiry;
@@ -69,7 +69,10 @@ final class KeyChange {
     }
 
     private static BucketSighting bucketOf(Write write) {
-        return BucketSighting.newBuilder().setId(write.getBucketId()).setSeenIn(write.getAdmittedBy()).build();
+        return BucketSighting.newBuilder()
+                .setId(write.getBucketId())
+                .setSeenIn(write.getAdmittedBy())
+                .build();
     }
 
     /** A key that the shard has forgotten starts above the floors, which its last tombstone raised as it went. */
@@ -192,7 +195,8 @@ final class KeyChange {
     }
 
     private WriteResult publish(Version.Builder next) {
-        next.setBucketId(write.getBucketId()).setAdmittedAt(write.getAdmittedBy().getRevision());
+        next.setBucketId(write.getBucketId())
+                .setAdmittedAt(write.getAdmittedBy().getRevision());
         Version version =
                 VersionTimes.date(next, previous, write.getModifiedMillis()).build();
         table.put(Keys.head(name), version.toByteString());

@@ -1,8 +1,6 @@
 package dev.driftwood.store.upkeep;
 
 import com.google.protobuf.ByteString;
-import dev.driftwood.store.shard.Orphans;
-import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
@@ -11,8 +9,10 @@ import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.peer.Shards;
+import dev.driftwood.store.shard.Orphans;
 import dev.driftwood.store.shard.ShardView;
 import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.BucketSighting;
 import dev.driftwood.store.wire.Command;
 import dev.driftwood.store.wire.Precondition;
 import dev.driftwood.store.wire.Several;
@@ -92,7 +92,8 @@ final class OrphanCollector implements Chore.Round {
         var sightings = new HashMap<String, BucketSighting>();
         Several.Builder deletes = Several.newBuilder();
         batch.suspects().versions().forEach((name, version) -> {
-            BucketSighting bucket = sightings.computeIfAbsent(BucketIds.bucketOf(name), each -> buckets.sight(each, deadline));
+            BucketSighting bucket =
+                    sightings.computeIfAbsent(BucketIds.bucketOf(name), each -> buckets.sight(each, deadline));
             if (Orphans.isOfADeletedBucket(version, bucket)) {
                 deletes.addCommands(deletionOf(name, version, batch.clock()));
             }
