@@ -23,3 +23,7 @@ That also ends the doubt whether a later SQLite would undo a transaction that th
 ## Cost
 
 Such a failure waits for two more commits for each journal, and for the journal's shard if that is down.
+
+## What was tried against it
+
+A second reader read the change, and found nothing.

@@ -21,3 +21,8 @@ the test that was expected to fail, which took every admitted call to be accepte
 ## Cost
 
 The reply to such a call can take 0.6 s longer, or 3 s on a crowded node, and may already hold the outcome. A gateway that has lately seen many resends still accepts first until it is crowded.
+
+## What was tried against it
+
+A second reader checked the replaced test. The old one did confuse admitted with accepted, and the new one keeps its bound of 14. But it counts only the calls that are accepted unseen,
+and no one test shows that the rest of such a burst are refused or end in time. That rests on the run above.

@@ -28,3 +28,8 @@ In `OutdatedVotersTest`, `itConfirmsNoReadWithAPeerThatHasHeardNothingOnceItsLea
 
 After a reboot with a peer away, the shards that they share start 4 to 6 s later, and the node is shown as waiting meanwhile. In a cluster of four or more, a node without a lease
 counts in no read with one peer alone, where it did until the next election. No format changed.
+
+## What was tried against it
+
+A second reader read the fix and found no new bug. The changed test had to change: a node waits a second for silent peers before it shows its generation, and only then can the 4.2 s of a lease begin, which is over 5 s.
+It now allows just one lease more than it did, and also forbids a start during that lease.
