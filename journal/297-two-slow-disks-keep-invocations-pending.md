@@ -55,3 +55,6 @@ a write, so an invocation that has written there waits for it, as in any outage.
 
 A second reader checked, by reading only, that every way through `SyncWindow` either ends with a sync of the whole file or throws before the file is renamed. Nor was a way found for leads to go round in a circle:
 they go only to a disk that has not been slow for 10 s, so one node can lose and regain them no more often than that.
+
+The mixed load was then run with one slow disk beside a dead holder for 32 s, and after that with all six disks at 256 KiB a second. Without the fixes of this entry and of 505 to 509, 45 outcomes were late, by waits of up to 147 s.
+With them and 571, eleven were, with up to 44 s, and all of those while every disk was slow. Each side ran once, on four cores, which were busier in the first run.

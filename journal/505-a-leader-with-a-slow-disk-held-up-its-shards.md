@@ -29,3 +29,16 @@ of its rate, 86 of 89 calls were on time before and 91 of 91 after, and both kep
 ## Cost
 
 Two elections for each lead of a node whose disk was slow for a moment. The forced one can leave the writes that were under way in doubt.
+
+## What was tried against it
+
+A second reader ran seed 9149 on eight cores, once with the fixes of 297 and 505 to 509 taken out and once with them and 570 to 572, under the same checker. Both kept every promise, so the waits of 85 s did not come back.
+
+| | Without | With |
+|---|---|---|
+| Longest wait with a majority | 16.7 s | 10.6 s |
+| On time during faults | 609 of 612 | 661 of 661 |
+| On time between faults | 400 of 400 | 298 of 303 |
+
+The five misses between faults were not traced. The 24 faults caused 14 forced elections. One slow disk beside a dead holder caused none, and six slow disks one. But as those six slowed down one after
+the other, leads were handed to nodes whose turn was next, and some shards then [did nothing for about 20 s](571-a-saturated-shard-took-new-calls.md).

@@ -22,3 +22,7 @@ a slow disk is given up on after 18 s, and not 22.
 
 An invocation that has written can now fail as `timed_out` on slow disks, where it might have finished late. One of 2,199 did in that run, after four writes. With endings
 that took 9 s, finishing it and keeping the 30 s exclude each other.
+
+## What was tried against it
+
+A second reader found, by reading, that a shard which has lost two holders and has a slow third still counts as an outage. The runs in entries 297 and 571 include this fix.

@@ -20,3 +20,7 @@ slow shard. But a flow of a few calls a second has one commit in that time. If t
 ## Cost
 
 A full log is noticed seven commits later.
+
+## What was tried against it
+
+It was only read a second time, and is part of the runs in entry 505.

@@ -49,3 +49,8 @@ In `SlowShardsTest`, `theTimeUntilARestartedNodeIsReadyCounts`, `soDoesTheTimeTh
 ## Cost
 
 On a node that warms up slowly, an invocation that has written can fail as `timed_out` where it would have finished late.
+
+## What was tried against it
+
+A second reader checked the removed case. It pinned a time that could not keep the promise: giving up could begin 27 s after the home's first answer, and the election comes before that.
+It is a trade, though, and makes nothing quicker: what would have finished between 19 and 27 s now fails. The 30 s come first. No restart was run for this.

@@ -24,3 +24,7 @@ keeps the promise was not measured, and the campaign was not run again.
 ## Cost
 
 See entry 506.
+
+## What was tried against it
+
+A second reader found that settling the last write was [still given up on after 3 s](506-a-slow-commit-was-never-confirmed.md). That is mended, and each step of an ending now waits 10 s. No starved cluster was measured.

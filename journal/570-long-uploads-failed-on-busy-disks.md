@@ -19,10 +19,10 @@ That alone changed nothing in the second case. A disk that had been quick was gi
 
 ## Test
 
-`BusyHoldersTest.itIsSavedIfTheDisksOfAMajorityKeepMoving` and `SyncWindowTest.aDiskThatMayYetTurnOutSlowIsNotGivenEveryLongFileAtOnce`. `itFailsInTimeIfOnlyOneDiskDoes` has the other side.
-The 16 uploads are now all saved, in 40 to 49 s, which is the disks' own speed.
+`BusyHoldersTest.itIsSavedIfTheDisksOfAMajorityKeepMoving` and `SyncWindowTest.aDiskThatMayYetTurnOutSlowIsNotGivenEveryLongFileAtOnce`. Each fails without its part. `itFailsInTimeIfOnlyOneDiskDoes` has the other side.
+The 16 uploads are now all saved, in 40 to 49 s, which is the disks' own speed. On a disk that nothing throttled, one run of the benchmark took 38.9 s, and one of a3979d73 passed too, in 36.8 s.
 
 ## Cost
 
-A new call between nodes, `file.progress`. At most two long files are synced at once, and what that costs on a quick disk was not measured. An upload whose holders' disks stop gets its error
+A new call between nodes, `file.progress`. At most two long files are synced at once. An upload whose holders' disks stop gets its error
 up to 2 s later, since it learns of their last step only when it asks. A disk that falls from full speed to under 3 MiB a second can still look stalled for its first 16 MiB.

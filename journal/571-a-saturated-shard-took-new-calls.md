@@ -20,12 +20,18 @@ commits slow, but what waited through it can still be finished, so it takes a sl
 
 **Still open:** commits of over 7 s, since none of the three [can go](510-starved-nodes-end-invocations-late.md). Writes of objects are not refused, and the slow disk also
 keeps the logs of shards that do not need it. A home that has sent the shard no command of its own does not know that it is slow, and gives up after 18 s.
+And when all six disks of a cluster were slowed, some homes lost their leaders and did nothing for about 20 s, and eleven outcomes took up to 44 s. Where that time went was not traced.
 
 ## Test
 
 `SlowShardsTest.itEndsInTimeOnDisksThatTakeFiveSecondsForACommit`, which was expected to fail, `andOnThoseThatTakeLongerThanAnAttemptWaits` and
-`newWorkIsTurnedAwayFromSlowDisksOnlyOnceTheirCommitsTakeSeconds`. `SlowCommitsTest` has the rule, and `SlowDisksTest` that commands feed it. `andOnThoseThatTakeEightSeconds` is expected to fail.
+`newWorkIsTurnedAwayFromSlowDisksOnlyOnceTheirCommitsTakeSeconds`. They fail without the fix. `SlowCommitsTest` has the rule, and `SlowDisksTest` that commands feed it. `andOnThoseThatTakeEightSeconds` and
+`andAfterAnElectionThatSlowDisksDrewOut` are expected to fail.
+
+The mixed load ran twice with the fix, on four busy cores, and kept every promise, with longest waits of 24.9 and 28.0 s. The first of those schedules is the one that had taken 37.8 s. But it also kept
+every promise when it was run once more without the fix, with 19.8 s, so these runs do not prove much.
 
 ## Cost
 
 On such a shard, invocations fail as `timed_out` that might have finished, even after writing, and calls that would only read it are refused too. That lasts for up to 10 s after the disks have recovered.
+In the two runs of one schedule, 54 timed out with the fix and 16 without.

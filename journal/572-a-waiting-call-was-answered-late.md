@@ -14,7 +14,7 @@ No wait goes on beyond 30 s from the request's arrival, and a question to the ho
 
 ## Test
 
-`SendTest.aSlowAcceptanceCountsAgainstTheLongestWaitButNotAgainstAShortOne` has the first rule. The second has no test of its own.
+`SendTest.aSlowAcceptanceCountsAgainstTheLongestWaitButNotAgainstAShortOne` has the first rule, and fails without it. In a later run such a call was answered after 30.0 s, although it had been accepted only after seconds. The second has no test of its own.
 
 ## Cost
 

@@ -208,6 +208,20 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
+            with = "the time to its outcome")
+    void andAfterAnElectionThatSlowDisksDrewOut() throws Exception {
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(3));
+        isElecting = true;
+        reviewUntil(Duration.ofSeconds(23));
+        isElecting = false;
+
+        assertThatItNowEndsInTimeWithCommitsOf(Duration.ofSeconds(4));
+    }
+
+    @Test
     void newWorkIsTurnedAwayFromSlowDisksOnlyOnceTheirCommitsTakeSeconds() {
         var written = new KeyHash(InvocationIds.homeOf("id").value() + 1);
         assertThat(breaker.isOpen(written)).isFalse();
@@ -220,6 +234,10 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
 
     private void assertThatItEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
         acceptAndBlock();
+        assertThatItNowEndsInTimeWithCommitsOf(each);
+    }
+
+    private void assertThatItNowEndsInTimeWithCommitsOf(Duration each) throws HomeUnreachable, NotApplied {
         stepOfAnEnding = each;
         while (!entry().hasEnding() && now < Watch.PROMISED_TIME.toNanos()) {
             reviewUntil(Duration.ofNanos(now + 1));
