@@ -22,6 +22,9 @@ public final class Authenticator {
      */
     private static final int MAX_UNDECLARED_PAYLOAD_BYTES = 16 * 1024;
 
+    /** What each name in a signature takes on the heap while that body is awaited. */
+    private static final int SIGNED_NAME_BYTES = 64;
+
     private final Credentials owner;
     private final Function<String, Optional<Permissions>> keys;
     private final UrlLifetime urlLifetime;
@@ -153,6 +156,7 @@ public final class Authenticator {
         if (request.length() < 0 || request.length() > MAX_UNDECLARED_PAYLOAD_BYTES) {
             throw ErrorCode.INVALID_REQUEST.because("A signed body this large needs " + Payload.SHA256_HEADER + ".");
         }
+        request.hold((long) SIGNED_NAME_BYTES * signature.signedHeaders().size());
         byte[] body = request.readBody(MAX_UNDECLARED_PAYLOAD_BYTES);
         return signed(request.withBody(body.length, new ByteArrayInputStream(body)), signature, Hashes.sha256Hex(body));
     }

@@ -36,6 +36,7 @@ final class UploadForm {
     private static final int MAX_BYTES_BESIDE_FILE = 20 * 1024 + MAX_PART_HEAD_BYTES;
 
     private static final int MAX_BOUNDARY_LENGTH = 70;
+    private static final int MAX_TYPE_LENGTH = 1024;
 
     private final InputStream body;
     private final MultipartInput parts;
@@ -44,11 +45,7 @@ final class UploadForm {
     private long allowance = MAX_BYTES_BESIDE_FILE;
 
     UploadForm(Request request) throws IOException {
-        Map<String, String> type = parametersOf(request.header("Content-Type").orElse(""));
-        String boundary = type.get("boundary");
-        if (!type.containsKey("multipart/form-data") || boundary == null || boundary.length() > MAX_BOUNDARY_LENGTH) {
-            throw malformed("it must be multipart/form-data, with a boundary");
-        }
+        String boundary = boundaryIn(request.header("Content-Type").orElse(""));
         var start = new ByteArrayInputStream(request.readStart(MAX_BYTES_BESIDE_FILE));
         body = metered(start, request.body());
         parts = MultipartInput.builder()
@@ -148,6 +145,18 @@ final class UploadForm {
             }
         }
         return Map.of();
+    }
+
+    private static String boundaryIn(String contentType) throws RequestFailure {
+        if (contentType.length() > MAX_TYPE_LENGTH) {
+            throw malformed("its Content-Type may have " + MAX_TYPE_LENGTH + " bytes");
+        }
+        Map<String, String> type = parametersOf(contentType);
+        String boundary = type.get("boundary");
+        if (!type.containsKey("multipart/form-data") || boundary == null || boundary.length() > MAX_BOUNDARY_LENGTH) {
+            throw malformed("it must be multipart/form-data, with a boundary");
+        }
+        return boundary;
     }
 
     private static String nameIn(Map<String, String> disposition) throws RequestFailure {

@@ -65,6 +65,14 @@ class FormUploadsTest {
         assertThat(allocated).isLessThan(2 << 20);
     }
 
+    @Test
+    void aContentTypeWithThousandsOfParametersIsRefusedUnparsed() throws Exception {
+        Request form = form("one", "a");
+        form.headers().set("Content-Type", "multipart/form-data; boundary=b" + ";a".repeat(4000));
+
+        assertThatThrownBy(() -> new UploadForm(form)).hasMessageContaining("Content-Type may have");
+    }
+
     private static Request form(String key, String fileName) throws Exception {
         Mac mac = Mac.getInstance("HmacSHA1");
         mac.init(new SecretKeySpec(OWNER.secretKey().getBytes(UTF_8), "HmacSHA1"));
