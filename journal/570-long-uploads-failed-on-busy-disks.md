@@ -26,3 +26,8 @@ The 16 uploads are now all saved, in 40 to 49 s, which is the disks' own speed. 
 
 A new call between nodes, `file.progress`. At most two long files are synced at once. An upload whose holders' disks stop gets its error
 up to 2 s later, since it learns of their last step only when it asks. A disk that falls from full speed to under 3 MiB a second can still look stalled for its first 16 MiB.
+
+## What was tried against it
+
+A second reader looked for a write that is confirmed before a majority has synced it, and found none. A disk's progress only renews the upload's time, and never counts towards its quorum.
+The check in steps still covers every block. This was by reading alone.

@@ -35,3 +35,11 @@ every promise when it was run once more without the fix, with 19.8 s, so these r
 
 On such a shard, invocations fail as `timed_out` that might have finished, even after writing, and calls that would only read it are refused too. That lasts for up to 10 s after the disks have recovered.
 In the two runs of one schedule, 54 timed out with the fix and 16 without.
+
+## What was tried against it
+
+A second reader compared the changed tests with the old ones, and found both as strict. `SlowDisksTest` only gained assertions. `SlowShardsTest` keeps its 5 s commits and its limit of 30 s.
+A loop that stops at 30 s fails that limit, and a store that honours deadlines is harder to satisfy.
+
+But its fake calls commits slow from the first instant, whereas `SlowCommits` needs two in a row. So these cases show a shard that is already known to be slow.
+By calculation, a call that meets the start of the slowness waits for five commits, which is too long from 6 s each. No test shows that.

@@ -31,3 +31,8 @@ The nodes logged 747 errors in all, with a scrub every 5 s and a reader. After t
 - Further damage in a file that has a lost block is mended up to ten seconds later.
 - A file that can be mended is read once more up to its damage, and one block is pulled twice.
 - A copy that is damaged after the newcomer has checked it no longer delays the promotion. The node that leaves still [offers its own](380-a-returning-voter-did-not-wait-to-be-asked.md) before it deletes it.
+
+## What was tried against it
+
+A second reader looked for a way to lose a last sound copy, and found none. A file that gains nothing is not written, and an offer ends a report's rest.
+A node that has left still keeps each block until a voter has read its own. This was by reading alone.
