@@ -17,6 +17,7 @@ bucket that is deleted, between two writes cannot be foreseen, and the documents
 ## Test
 
 `ShippedFunctionsOnAClusterTest.aThumbnailThatCannotSaveEveryRenditionSavesNone`. It fails with the old modules. The first reproduction now leaves the old output.
+`aThumbnailThatReachesItsLimitOnEffectsSavesNothing` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -26,4 +27,4 @@ Each rendition after the first costs as many commits as one more write. A call w
 
 A second reader read the checks before the first write, and found nothing. They were not run under faults.
 Another gave a node six second outputs that cannot be written: missing and invalid buckets, a NUL and too long a key. Each failed with no write.
-A limit on effects or CPU time can still be reached between two writes, which was seen only by reading.
+A limit on effects or CPU time can still be reached between two writes. The first has a test now, and the second was seen only by reading.

@@ -20,6 +20,7 @@ stack is no longer a trap. The run is refused memory, as on a node that is full,
 
 `WideFramesTest` has the first reproduction. It also finds the deepest recursion that fits natively, for four sizes of frame, and requires the same depth of the JVM engine as that warms up.
 A third test has frames that only clang makes large. All but the smallest size fail without the fix.
+`aFunctionWithManyLocalsNestsAsDeeplyAsAnyOther` shows the depth that this costs, and is expected to fail.
 
 ## Cost
 

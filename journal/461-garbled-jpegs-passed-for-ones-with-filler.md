@@ -18,6 +18,7 @@ The kinds that libjpeg decodes are [read again to see that](460-long-filler-got-
 `UnusualPicturesTest.aJpegThatLeavesAFewUnitsOverMostlyFails`, which fails with the old modules. Of the 112, 42 still pass. The rule leaves those that have under
 eight bytes over or stop at bits that look like padding, and so look like a whole picture with filler. Refusing them would refuse such pictures too.
 No result for 1,548 real pictures changed.
+`everyGarbledJpegThatDjpegReportsFails` shows what is left, and is expected to fail.
 
 ## Cost
 

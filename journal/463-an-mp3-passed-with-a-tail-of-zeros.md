@@ -18,6 +18,7 @@ within that of the frames that should follow, are `bad_media`.
 `TranscodeTest.anMp3WhoseLastFewFramesAreZerosFails`, which fails with the old modules. In five MP3s from two encoders, 6 of 125 such tails still pass, and in 27
 real ones about a fifth. The rule leaves those that begin between two frames, or where a frame's data ends, as padding would: they look like a shorter
 recording that is padded. All those files pass whole with 10 or 1,000 zeros after them, and none of 680 real clips and recordings is newly refused.
+`anMp3WhoseZerosBeginBetweenTwoFramesFails` shows what is left, and is expected to fail.
 
 ## Cost
 

@@ -17,6 +17,7 @@ So the node then also counts as having a slow disk, and hands over its leads.
 ## Test
 
 `CodeDownloadsTest.aDownloadToAStalledDiskGivesUp` times out without the deadline. On the real nodes, all 12 calls now end as they should, in their second attempt.
+`StalledLoadsTest` shows the wait that is left, with a pipe for a file in the temporary folder, and is expected to fail.
 
 ## Cost
 

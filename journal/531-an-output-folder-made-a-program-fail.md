@@ -22,6 +22,7 @@ holder's. Only the later removal tells them apart. Holding the save back until t
 ## Test
 
 `ConcurrentFilesTest.aProgramWithoutALockSavesTheVersionThatItOpenedButOverwritesNothingWithIt` has five cases, which fail without the fix. `aFolderThatIsRemovedWasALockWhateverItIsCalled` has the late failure.
+`aProgramWithoutALockReplacesItsOutputWithTheVersionThatItOpened` shows what is left, and is expected to fail.
 
 ## Cost
 

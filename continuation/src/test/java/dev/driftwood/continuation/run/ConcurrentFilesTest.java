@@ -245,6 +245,17 @@ class ConcurrentFilesTest {
         assertThat(textOf("b/out")).isEqualTo("newer");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"copy_beside_a_new_folder", "copy_through_a_temporary_file"})
+    @ExpectedToFail(issue = "A program without a lock can get a conflict when it overwrites its output", with = "code=conflict")
+    void aProgramWithoutALockReplacesItsOutputWithTheVersionThatItOpened(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+        objects.put("b/out", "earlier".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/out")).isEqualTo("old");
+    }
+
     @Test
     void aFolderThatIsRemovedWasALockWhateverItIsCalled() {
         objects.put("b/data", "old".getBytes(UTF_8));

@@ -9,6 +9,7 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,15 @@ class WideFramesTest {
         for (int warmth = 0; warmth < 5; warmth++) {
             assertThat(succeeds(recursion.each().getFirst(), fits)).isTrue();
             assertThat(succeeds(recursion.each().getFirst(), fits + 1)).isFalse();
+        }
+    }
+
+    /** C that is built without optimisation can have this many locals. */
+    @Test
+    @ExpectedToFail(issue = "A function with many locals traps before 50,000 nested calls", with = "nested too deeply")
+    void aFunctionWithManyLocalsNestsAsDeeplyAsAnyOther() {
+        for (LoadedFunction engine : recursion(69, "", "").each()) {
+            assertThat(((Step.Finished) run(engine, 49_900)).outcome()).isInstanceOf(Outcome.Succeeded.class);
         }
     }
 

@@ -14,6 +14,7 @@ import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.Samples;
+import dev.driftwood.testing.ExpectedToFail;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
@@ -132,6 +133,24 @@ class ShippedFunctionsOnAClusterTest {
         assertThat(reply.errorCode()).as(reply.toString()).isEqualTo(code);
         assertThat(reply.writes()).isEmpty();
         assertThat(client.get("out/kept/first.jpg").text()).isEqualTo("the old one");
+    }
+
+    /** Each limit is tried, up to the first that is enough. */
+    @Test
+    @ExpectedToFail(issue = "A limit on effects can end a thumbnail between two of its writes", with = "out/limited.jpg")
+    void aThumbnailThatReachesItsLimitOnEffectsSavesNothing() {
+        byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/thumbnail.wasm"));
+        for (int effects = 1; ; effects++) {
+            client.send("PUT", "/v1/functions/limited?effects=" + effects, BodyPublishers.ofByteArray(wasm)).orThrow();
+
+            var reply = client.invoke("limited", twoRenditions("out/limited.jpg", "out/limited.png"));
+
+            if (reply.writes().size() == 2) {
+                return;
+            }
+            assertThat(reply.errorCode()).isEqualTo("effect_limit");
+            assertThat(reply.writes()).extracting(InvocationReply.Write::key).isEmpty();
+        }
     }
 
     @Test

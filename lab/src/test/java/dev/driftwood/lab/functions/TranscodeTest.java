@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Recordings;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -228,11 +230,7 @@ class TranscodeTest {
     void anMp3WhoseLastFewFramesAreZerosFails(String options) {
         bench.ffmpeg("-i tune.wav -t 1 -f mp3 " + options + " whole");
         byte[] whole = bench.read("whole");
-        List<Integer> starts = bench.ffprobe("whole", "packet=pos")
-                .lines()
-                .filter(line -> !line.isEmpty())
-                .map(line -> Integer.valueOf(line.replace(",", "")))
-                .toList();
+        List<Integer> starts = startsOfFrames("whole");
         int frame = starts.size() - 3;
         byte[] zeroed = whole.clone();
         Arrays.fill(zeroed, (starts.get(frame) + 2 * starts.get(frame + 1)) / 3, zeroed.length, (byte) 0);
@@ -240,6 +238,28 @@ class TranscodeTest {
         attempt("zeroed", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
         bench.write("padded", Arrays.copyOf(whole, whole.length + 1000));
         assertThat(transcode("padded", "'output': 'b/out.mp3'")).isCloseTo(1000, within(100L));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed", with = "zeroed, and passed")
+    void anMp3WhoseZerosBeginBetweenTwoFramesFails() {
+        bench.ffmpeg("-i tune.wav -t 1 -f mp3 -write_xing 0 whole");
+        List<Integer> starts = startsOfFrames("whole");
+        byte[] zeroed = bench.read("whole");
+        Arrays.fill(zeroed, starts.get(starts.size() - 3), zeroed.length, (byte) 0);
+        bench.write("zeroed", zeroed);
+
+        assertThat(bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'").outcome())
+                .withFailMessage("three frames were zeroed, and passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
+    private static List<Integer> startsOfFrames(String file) {
+        return bench.ffprobe(file, "packet=pos")
+                .lines()
+                .filter(line -> !line.isEmpty())
+                .map(line -> Integer.valueOf(line.replace(",", "")))
+                .toList();
     }
 
     /** The cover is noise, which holds what looks like frames. */

@@ -164,6 +164,26 @@ class UnusualPicturesTest {
         assertThat(refused).isGreaterThan(3);
     }
 
+    /** Of the pictures with one byte changed, only those count that djpeg both warns of and shows differently. */
+    @Test
+    @ExpectedToFail(issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed", with = "garbled, and passed")
+    void everyGarbledJpegThatDjpegReportsFails() {
+        bench.shell("convert -seed 1 -size 64x64 plasma: -depth 8 ppm:- | cjpeg -quality 30 -rgb >whole");
+        Pixels whole = bench.djpeg("whole");
+        int length = bench.read("whole").length;
+        for (int at = length - 10; at > length - 300; at--) {
+            byte[] garbled = bench.read("whole");
+            garbled[at] = 0x55;
+            bench.write("garbled", garbled);
+            if (bench.shell("djpeg -outfile seen.ppm garbled 2>&1 || true").contains("extraneous bytes")
+                    && Pixels.fromPpm(bench.read("seen.ppm")).likenessDb(whole) < SAME_DB) {
+                assertThat(attempt("garbled", "'max_side': 64").outcome())
+                        .withFailMessage("byte %d was garbled, and passed", at)
+                        .isInstanceOf(Outcome.Failed.class);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"-ColorSpace#=65535 -InteropIndex#=R03, true", "-ColorSpace#=2, true", "-ColorSpace#=65535, false"})
     void adobeRgbThatOnlyExifNamesBecomesSrgb(String tags, boolean isNamed) {

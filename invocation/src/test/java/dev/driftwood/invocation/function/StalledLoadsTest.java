@@ -1,0 +1,49 @@
+package dev.driftwood.invocation.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.engine.aot.NativeEngine;
+import dev.driftwood.continuation.mapped.MappedBytes;
+import dev.driftwood.testing.ExpectedToFail;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StalledLoadsTest {
+    /** Twice what a download has. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** A pipe stands in for a file that does not open. It is met by a process's first use of its temporary folder. */
+    @Test
+    @ExpectedToFail(issue = "A disk that stalls while native code is written out is waited for", with = "it still waits")
+    void aLoadOfNativeCodeAtAStalledDiskGivesUp(@TempDir Path folder) throws Exception {
+        Path pipe = Files.createDirectory(folder.resolve("driftwood-prepare")).resolve("owner.lock");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+        Process loader = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djava.io.tmpdir=" + folder,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Loader.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(loader.inputReader().lines().toList()).contains("it ended");
+    }
+
+    /** Loads as {@link Modules} does. The code is empty, since the disk is met before it is looked at. */
+    static final class Loader {
+        private Loader() {}
+
+        static void main() throws InterruptedException {
+            var engine = new NativeEngine(1);
+            var loaders = new CodeThreads("module-loader", 1);
+            Thread caller = Thread.startVirtualThread(new FutureTask<>(() -> loaders.call(() -> engine.load(MappedBytes.of(new byte[0])))));
+            System.out.println(caller.join(PATIENCE) ? "it ended" : "it still waits");
+        }
+    }
+}
