@@ -247,7 +247,9 @@ class ConcurrentFilesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"copy_beside_a_new_folder", "copy_through_a_temporary_file"})
-    @ExpectedToFail(issue = "A program without a lock can get a conflict when it overwrites its output", with = "code=conflict")
+    @ExpectedToFail(
+            issue = "A program without a lock can get a conflict when it overwrites its output",
+            with = "code=conflict")
     void aProgramWithoutALockReplacesItsOutputWithTheVersionThatItOpened(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
         objects.put("b/out", "earlier".getBytes(UTF_8));

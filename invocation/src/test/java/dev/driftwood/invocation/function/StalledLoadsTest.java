@@ -18,10 +18,13 @@ class StalledLoadsTest {
 
     /** A pipe stands in for a file that does not open. It is met by a process's first use of its temporary folder. */
     @Test
-    @ExpectedToFail(issue = "A disk that stalls while native code is written out is waited for", with = "it still waits")
+    @ExpectedToFail(
+            issue = "A disk that stalls while native code is written out is waited for",
+            with = "it still waits")
     void aLoadOfNativeCodeAtAStalledDiskGivesUp(@TempDir Path folder) throws Exception {
         Path pipe = Files.createDirectory(folder.resolve("driftwood-prepare")).resolve("owner.lock");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
 
         Process loader = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -42,7 +45,8 @@ class StalledLoadsTest {
         static void main() throws InterruptedException {
             var engine = new NativeEngine(1);
             var loaders = new CodeThreads("module-loader", 1);
-            Thread caller = Thread.startVirtualThread(new FutureTask<>(() -> loaders.call(() -> engine.load(MappedBytes.of(new byte[0])))));
+            Thread caller = Thread.startVirtualThread(
+                    new FutureTask<>(() -> loaders.call(() -> engine.load(MappedBytes.of(new byte[0])))));
             System.out.println(caller.join(PATIENCE) ? "it ended" : "it still waits");
         }
     }

@@ -137,11 +137,14 @@ class ShippedFunctionsOnAClusterTest {
 
     /** Each limit is tried, up to the first that is enough. */
     @Test
-    @ExpectedToFail(issue = "A limit on effects can end a thumbnail between two of its writes", with = "out/limited.jpg")
+    @ExpectedToFail(
+            issue = "A limit on effects can end a thumbnail between two of its writes",
+            with = "out/limited.jpg")
     void aThumbnailThatReachesItsLimitOnEffectsSavesNothing() {
         byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/thumbnail.wasm"));
         for (int effects = 1; ; effects++) {
-            client.send("PUT", "/v1/functions/limited?effects=" + effects, BodyPublishers.ofByteArray(wasm)).orThrow();
+            client.send("PUT", "/v1/functions/limited?effects=" + effects, BodyPublishers.ofByteArray(wasm))
+                    .orThrow();
 
             var reply = client.invoke("limited", twoRenditions("out/limited.jpg", "out/limited.png"));
 

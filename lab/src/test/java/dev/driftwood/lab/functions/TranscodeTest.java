@@ -241,7 +241,9 @@ class TranscodeTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed", with = "zeroed, and passed")
+    @ExpectedToFail(
+            issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
+            with = "zeroed, and passed")
     void anMp3WhoseZerosBeginBetweenTwoFramesFails() {
         bench.ffmpeg("-i tune.wav -t 1 -f mp3 -write_xing 0 whole");
         List<Integer> starts = startsOfFrames("whole");
@@ -249,7 +251,8 @@ class TranscodeTest {
         Arrays.fill(zeroed, starts.get(starts.size() - 3), zeroed.length, (byte) 0);
         bench.write("zeroed", zeroed);
 
-        assertThat(bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'").outcome())
+        assertThat(bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'")
+                        .outcome())
                 .withFailMessage("three frames were zeroed, and passed")
                 .isInstanceOf(Outcome.Failed.class);
     }

@@ -166,7 +166,9 @@ class UnusualPicturesTest {
 
     /** Of the pictures with one byte changed, only those count that djpeg both warns of and shows differently. */
     @Test
-    @ExpectedToFail(issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed", with = "garbled, and passed")
+    @ExpectedToFail(
+            issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
+            with = "garbled, and passed")
     void everyGarbledJpegThatDjpegReportsFails() {
         bench.shell("convert -seed 1 -size 64x64 plasma: -depth 8 ppm:- | cjpeg -quality 30 -rgb >whole");
         Pixels whole = bench.djpeg("whole");
