@@ -1,4 +1,4 @@
-# 580. New calls competed with those from before a restart (partly mended)
+# New calls competed with those from before a restart (partly mended)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 581. Cold nodes handed over leads at the worst time
+# Cold nodes handed over leads at the worst time
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 583. Elections among cold nodes timed out
+# Elections among cold nodes timed out
 
 ## How it showed
 

@@ -224,6 +224,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [522](522-a-leader-refused-writes-by-old-news-of-disks.md) | A leader refused writes by old news of its followers' disks |
 | [560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) | A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing |
 | [600](600-a-lost-block-set-off-repairs-without-end.md) | A lost block set off repairs without end, and kept its shard at two replicas |
+| [620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) | A revival destroyed the objects of a bucket whose creation was lost |
 
 ### Continuations, files and the sandbox
 
@@ -298,6 +299,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [590](590-a-forms-key-killed-a-node.md) | A form that repeats its file's name killed a node |
 | [591](591-a-triggers-arguments-killed-a-node.md) | A trigger that repeats its placeholder killed a node |
 | [592](592-a-writer-could-guess-at-a-completed-upload.md) | A key that may only write could test guesses at another's completed upload |
+| [593](593-waiting-requests-kept-what-they-had-parsed.md) | Waiting requests kept what they had parsed in no budget |
+| [594](594-strangers-kept-parsed-headers.md) | Strangers kept parsed headers in no budget |
 
 ### Invocations, triggers and admission
 
@@ -350,6 +353,9 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [570](570-long-uploads-failed-on-busy-disks.md) | Long uploads failed on disks that were busy with them |
 | [571](571-a-saturated-shard-took-new-calls.md) | A shard on saturated disks took new calls, and ended them late (partly mended) |
 | [572](572-a-waiting-call-was-answered-late.md) | A call that waited was answered after more than 30 s |
+| [580](580-new-calls-competed-with-those-from-before-a-restart.md) | New calls competed with those from before a restart (partly mended) |
+| [581](581-cold-nodes-handed-over-leads-at-the-worst-time.md) | Cold nodes handed over leads at the worst time |
+| [583](583-elections-among-cold-nodes-timed-out.md) | Elections among cold nodes timed out |
 
 ### Memory and disk space
 

@@ -44,6 +44,9 @@ public enum FormatVersion {
     V31(
             "63a9a3502d49",
             "Witnessed commits, vote files, digests of entries, fences of buckets, endings of uploads, locks, and stamps from homes"),
+    V32(
+            "c723d9e175d3",
+            "Offers of files, buckets' ids in versions, fences of homes, keys' shares, slow disks, and birthmarks of ledgers"),
     ;
 
     private final String fingerprint;
