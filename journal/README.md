@@ -404,6 +404,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [491](491-campaigns-lacked-the-faults-behind-the-bugs.md) | Campaigns lacked the faults and requests behind the bugs |
 | [541](541-a-labs-log-hid-running-out-of-memory.md) | A lab's log hid that its node had run out of memory |
 | [610](610-a-test-never-heard-that-a-move-was-called-off.md) | A test's map never heard that a move was called off |
+| [612](612-what-the-fixes-cost-invocations.md) | What the fixes cost invocations |
 
 ### Other bugs
 

@@ -1,0 +1,20 @@
+# What the fixes cost invocations
+
+This is no bug, but the price of all the fixes from a3979d73 to f3e4b4e0 together. Each commit ran three times, in turn, on a quiet machine of 32 cores, and nothing was tuned.
+
+```sh
+./driftwood bench media --short --unshaped --uncapped --storage 4 --compute 0 --cores 6 --objects 40 --seed 7101 \
+  --warm-up 40 --probes 2 --probe 4 --measure 8 --rows quiet,goodput
+```
+
+| | Before | After |
+|---|---|---|
+| Calls on time, a second | 346, 364, 372 | 279, 299, 321 |
+| Calls a second when saturated | 333, 343, 358 | 267, 282, 319 |
+| Median wait at low load, ms | 35.6, 36.6, 33.0 | 46.8, 43.6, 38.9 |
+
+By the medians, goodput fell by 18% and the wait rose by 22%. A call's CPU time rose from 70 to 86 ms, and the function's own part from 57 to 64. Which fixes cause that is not known.
+
+This is not the reference lab. The runs were short and the nodes still warming up. Five of the six reached the search's ceiling, so their goodput is a lower bound.
+
+In an earlier comparison, 64 uploads of 60 MiB at once took 22.7 to 24.8 s before, and 23.3, 24.1 and 63.7 s at 88e55d27. The slow one was not explained.
