@@ -103,6 +103,29 @@ class RevivalTest {
         }
     }
 
+    /** Nothing that the second survivor can reach has heard of the first revival. */
+    @Test
+    void aRevivalThatKnowsNothingOfAnEarlierOneStillBeginsALaterEra() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("kept");
+            Node first = cluster.node(0);
+            Node second = cluster.node(1);
+            cluster.runUntil(() -> second.localItems().contains("kept"));
+            second.stop();
+            cluster.node(2).stop();
+            assertThat(revive(first, "n1", "n2")).containsExactly(TestCluster.SHARD);
+            first.save("lost");
+            Era lost = Era.of(replicaOf(first).context().index());
+            first.stop();
+
+            assertThat(revive(second.start(), "n0", "n2")).containsExactly(TestCluster.SHARD);
+
+            second.save("later");
+            assertThat(Era.of(replicaOf(second).context().index()).number()).isGreaterThan(lost.number());
+        }
+    }
+
     private static boolean leads(Node node) {
         return node.replica().filter(Replica::isLeader).isPresent();
     }

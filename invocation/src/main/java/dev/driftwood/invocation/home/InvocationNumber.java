@@ -14,6 +14,11 @@ import dev.driftwood.store.object.WriteId;
  * @param series the shard that accepted it, between two of that shard's splits
  */
 public record InvocationNumber(KeyHash home, long series, long sequence) {
+    /** A series holds its era, its splits and its shard, from the highest bits to the lowest. */
+    private static final int SHARD_BITS = 24;
+
+    private static final int SPLITS_BITS = Long.SIZE - 1 - Era.BITS - SHARD_BITS;
+
     public static InvocationNumber of(Entry entry) {
         return new InvocationNumber(
                 InvocationIds.homeOf(entry.getRequest().getId()), entry.getSeries(), entry.getSequence());
@@ -25,11 +30,11 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
 
     /** A shard that was revived may have forgotten numbers that it gave out, so it too begins a new series. */
     static long seriesOf(GroupId shard, Era era, int splits) {
-        return ((long) era.number() << Short.SIZE | splits) << Integer.SIZE | shard.value();
+        return ((long) era.number() << SPLITS_BITS | splits) << SHARD_BITS | shard.value();
     }
 
     boolean isFromUnsplit(GroupId shard) {
-        return (int) series == shard.value() && (short) (series >> Integer.SIZE) == 0;
+        return series % (1L << (SPLITS_BITS + SHARD_BITS)) == shard.value();
     }
 
     public WireNumber toWire() {
@@ -46,6 +51,6 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
 
     @Override
     public String toString() {
-        return "%d.%d#%d".formatted((int) series, series >> Integer.SIZE, sequence);
+        return "%d.%d#%d".formatted(series % (1L << SHARD_BITS), series >> SHARD_BITS, sequence);
     }
 }

@@ -30,11 +30,12 @@ public final class LastCopy {
      * Begins a new era, in a state that has no log and no server.
      *
      * @param reported an index that the map has of this group, which may be from an era that this replica has missed
+     * @param present the era that the clock shows
      */
-    public static void appointSoleVoter(State state, NodeId voter, long reported) {
+    public static void appointSoleVoter(State state, NodeId voter, long reported, Era present) {
         long term = state.applied().getTerm();
         long index =
-                Era.of(Math.max(reported, state.applied().getIndex())).next().firstIndex();
+                Era.of(Math.max(reported, state.applied().getIndex())).next(present).firstIndex();
         LogEntryProto entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)

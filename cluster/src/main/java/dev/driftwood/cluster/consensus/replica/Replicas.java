@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus.replica;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.Fatal;
 import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Split;
@@ -237,7 +238,7 @@ public final class Replicas implements AutoCloseable {
     }
 
     /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
-    synchronized void revive(LocalReplica replica, Deadline deadline) throws IOException, NotApplied, CallFailed {
+    synchronized void revive(LocalReplica replica, Era present, Deadline deadline) throws IOException, NotApplied, CallFailed {
         if (!isCurrent(replica) || !LastCopy.applyWholeLog(replica.raft(), deadline)) {
             throw new NotApplied(replica.group() + " is not ready");
         }
@@ -254,7 +255,7 @@ public final class Replicas implements AutoCloseable {
                     .group(replica.group())
                     .map(Group::votersIndex)
                     .orElse(0L);
-            LastCopy.appointSoleVoter(state, host.self(), reported);
+            LastCopy.appointSoleVoter(state, host.self(), reported, present);
             state.flush();
         }
         onApplied.accept(open(replica.folder()));

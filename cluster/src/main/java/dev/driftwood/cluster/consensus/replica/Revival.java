@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
@@ -21,6 +22,7 @@ import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Rpc;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -39,7 +41,7 @@ import java.util.stream.Stream;
  *
  * <p>Why it does no further harm. A group is revived only if both the map and the survivor's own log say that it has no
  * majority left, and only by the first of its survivors. That one keeps its whole log, since any of it may have been
- * committed, and carries on in a new {@link dev.driftwood.cluster.consensus.Era}. Any other replica is then so far behind
+ * committed, and carries on in a new {@link Era}. Any other replica is then so far behind
  * that it is sent the whole state, and is no longer heard by anyone who knows of the new era.
  */
 public record Revival(ReplicaHost host, Replicas replicas) {
@@ -114,27 +116,28 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         if (!isReady.getAsBoolean()) {
             throw new CallFailed.Refused("no witnesses vouch for this disk");
         }
+        Era present = Era.awaitNew(InstantSource.system(), deadline);
         var revived = new HashSet<GroupId>();
         // An empty replica may be a child's, whose keys are all in its parent here. So those come last.
-        while (reviveEach(replica -> !isEmpty(replica), gone, revived, deadline) || !finishSplits(gone, revived)) {
+        while (reviveEach(replica -> !isEmpty(replica), gone, revived, present, deadline) || !finishSplits(gone, revived)) {
             if (!deadline.pause(POLL)) {
                 throw new NotApplied("a revived shard has yet to finish a split");
             }
         }
-        reviveEach(Revival::isEmpty, gone, revived, deadline);
+        reviveEach(Revival::isEmpty, gone, revived, present, deadline);
         return Revived.newBuilder()
                 .addAllGroups(revived.stream().map(GroupId::value).toList())
                 .build();
     }
 
     /** Returns whether there were any. */
-    private boolean reviveEach(Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Deadline deadline)
+    private boolean reviveEach(Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Era present, Deadline deadline)
             throws CallFailed, IOException, NotApplied {
         List<LocalReplica> heirs = replicas.all().stream()
                 .filter(due.and(replica -> isHeir(replica, gone)))
                 .toList();
         for (LocalReplica replica : heirs) {
-            replicas.revive(replica, deadline);
+            replicas.revive(replica, present, deadline);
             revived.add(replica.group());
         }
         return !heirs.isEmpty();

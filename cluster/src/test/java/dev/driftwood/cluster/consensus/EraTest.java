@@ -1,0 +1,30 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.Deadline;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EraTest {
+    private static final int REVIVALS = 300;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1970", "2024", "2030", "2055", "2056", "9999"})
+    void erasAndTheirIndicesRiseWhateverYearAStoppedClockShows(String year) throws NotApplied {
+        var clock = InstantSource.fixed(Instant.parse(year + "-09-01T00:00:01.999Z"));
+        Era present = Era.awaitNew(clock, Deadline.after(Duration.ofMinutes(1)));
+        var era = new Era(0);
+        for (int revival = 0; revival < REVIVALS; revival++) {
+            Era next = era.next(present);
+            assertThat(next.firstIndex()).isGreaterThan(era.firstIndex());
+            assertThat(next.number()).isLessThan(1 << Era.BITS);
+            assertThat(Era.of(next.firstIndex())).isEqualTo(next);
+            assertThat(Era.of(next.firstIndex() - 1).number()).isEqualTo(next.number() - 1);
+            era = next;
+        }
+    }
+}
