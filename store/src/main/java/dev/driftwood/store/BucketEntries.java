@@ -15,6 +15,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.peer.BucketIds;
 import dev.driftwood.store.wire.BucketRecord;
 import dev.driftwood.store.wire.BucketSighting;
+import dev.driftwood.store.wire.SegmentRevision;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,7 +51,16 @@ record BucketEntries(Catalog catalog) implements BucketIds {
                 .setId(liveIn(snapshot, bucket)
                         .map(entry -> entry.value().getId())
                         .orElse(0L))
-                .setSeenIn(snapshot.revisionFor(BUCKETS, bucket))
+                .setSeenIn(revisionFor(bucket, snapshot))
+                .build();
+    }
+
+    /** A bucket goes by what was known of its name when it was made, so that no later deletion of another hides its objects. */
+    static SegmentRevision revisionFor(String bucket, Snapshot snapshot) {
+        return snapshot.revisionFor(BUCKETS, bucket).toBuilder()
+                .setNameFreedInEra(liveIn(snapshot, bucket)
+                        .map(entry -> entry.value().getNameFreedInEra())
+                        .orElseGet(() -> snapshot.eraOfLastDeletion(BUCKETS, bucket)))
                 .build();
     }
 

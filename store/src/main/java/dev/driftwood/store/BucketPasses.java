@@ -1,6 +1,5 @@
 package dev.driftwood.store;
 
-import static dev.driftwood.store.BucketEntries.BUCKETS;
 import static dev.driftwood.store.BucketEntries.liveIn;
 import static dev.driftwood.store.wire.BucketState.OPEN;
 
@@ -55,7 +54,7 @@ final class BucketPasses implements BucketGate {
             if (entry.isEmpty()) {
                 return Optional.empty();
             }
-            SegmentRevision revision = snapshot.revisionFor(BUCKETS, bucket);
+            SegmentRevision revision = BucketEntries.revisionFor(bucket, snapshot);
             if (entry.get().value().getState() == OPEN && revision.getRevision() > refused) {
                 return Optional.of(new BucketPass(bucket, entry.get().value().getId(), revision));
             }

@@ -97,6 +97,7 @@ final class Buckets {
                                 .setId(id)
                                 .setState(OPEN)
                                 .setIsUnpublished(true)
+                                .setNameFreedInEra(transaction.eraOfLastDeletion(BUCKETS, bucket))
                                 .setCreatedMillis(transaction.now().toEpochMilli()),
                         transaction));
     }
@@ -179,6 +180,7 @@ final class Buckets {
                 return transaction.get(BUCKETS, closing.name());
             }
             isProposed.set(true);
+            transaction.noteDeletion(BUCKETS, closing.name());
             return Optional.of(put(closing.name(), deleted, transaction));
         });
         Optional<Long> id = after.map(entry -> entry.value().getId());

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.store.ObjectStore.BucketRemoval;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.catalog.CatalogMachine;
+import dev.driftwood.store.catalog.Snapshot;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.Metadata;
@@ -23,7 +24,6 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -328,9 +329,6 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "After two revivals, a deleted object can show in the next bucket of that name",
-            with = "the deleted object")
     void anObjectThatOutlivedItsBucketsLostCreationIsNotShownOnceItsNextBucketHasBeenDeleted() {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);
@@ -339,9 +337,40 @@ class BucketsTest extends StoreScenario {
         b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
         assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
         revival.run();
+        assertThat(c.store().open(log, deadline())).as("while no bucket has the name").isEmpty();
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
 
         assertThat(c.store().open(log, deadline())).as("the deleted object").isEmpty();
+        assertThat(c.store().list(new Listing.Request(log.bucket(), "", "", "", 10), deadline()).objects()).isEmpty();
+        b.store().write(new Mutation.Append(log, TEXT), deadline());
+        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    void aLostBucketsObjectsAreHiddenByNoDeletionOfAnotherOnceItHasBeenMadeAgain() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        noteDeletionsBeside(log.bucket(), 100);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        noteDeletionsBeside(log.bucket(), 1000);
+        rig.log.leaveAReplicaOfTheShardBehind().run();
+
+        assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
+    }
+
+    @Test
+    void aDeletedObjectStaysHiddenWhenTheCatalogHasNoRoomToRememberItsBucket() {
+        var log = ObjectName.of("accounts", "log");
+        writeToABucketWhoseCreationIsLost(log);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
+        b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
+        assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
+        noteDeletionsBeside(log.bucket(), 1000);
+        assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        revival.run();
+
+        assertThat(c.store().open(log, deadline())).isEmpty();
     }
 
     @Test
@@ -472,6 +501,20 @@ class BucketsTest extends StoreScenario {
         assertThat(outsider.store().write(textAt(name), deadline())).isInstanceOf(WriteResult.Written.class);
         outsider.groups().intercept((_, _, _) -> failIf(true));
         revival.run();
+    }
+
+    /** As if so many other buckets of its segment had been deleted. */
+    private void noteDeletionsBeside(String bucket, int count) {
+        Snapshot known = b.store().catalog().lastKnown();
+        ToIntFunction<String> segmentOf = name -> known.revisionFor(BucketEntries.BUCKETS, name).getSegment();
+        b.store().catalog().change(deadline(), transaction -> {
+            Stream.iterate(0, i -> i + 1)
+                    .map(i -> "other" + i)
+                    .filter(name -> segmentOf.applyAsInt(name) == segmentOf.applyAsInt(bucket))
+                    .limit(count)
+                    .forEach(name -> transaction.noteDeletion(BucketEntries.BUCKETS, name));
+            return true;
+        });
     }
 
     private static Mutation textAt(ObjectName name) {

@@ -1,7 +1,9 @@
 package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.catalog.Section.Entry;
+import dev.driftwood.store.wire.CatalogEntries;
 import dev.driftwood.store.wire.CatalogState;
 import dev.driftwood.store.wire.SegmentRevision;
 import java.util.ArrayList;
@@ -44,6 +46,13 @@ public final class Snapshot {
     /** The state of the segment from which {@link #get} answers for this name. Its revision rises with every change. */
     public SegmentRevision revisionFor(Section<?> section, String name) {
         return revisionOf(segment(Segment.numberFor(section.keyOf(name))));
+    }
+
+    /** The era of the last deletion that was noted for this name, or 0. It errs on the late side once notes have been dropped. */
+    public int eraOfLastDeletion(Section<?> section, String name) {
+        String key = section.keyOf(name);
+        CatalogEntries entries = segment(Segment.numberFor(key)).entries();
+        return entries.getDeletedInEraOrDefault(KeyHash.of(key).value(), entries.getOthersDeletedInEra());
     }
 
     /** The state of every segment. */

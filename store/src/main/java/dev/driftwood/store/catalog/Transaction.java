@@ -1,6 +1,8 @@
 package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.wire.CatalogEntries;
@@ -24,6 +26,8 @@ import java.util.stream.IntStream;
 public final class Transaction {
     /** It keeps the command that commits a transaction within the size that a group accepts. */
     private static final int MAX_SEGMENTS_WRITTEN = Segment.BATCH_BYTES / Segment.MAX_BYTES;
+
+    private static final int MAX_DELETIONS_NOTED = 128;
 
     private final Snapshot base;
     private final long leastNewRevision;
@@ -86,6 +90,26 @@ public final class Transaction {
             edit(section.keyOf(name)).removeEntries(section.keyOf(name));
         }
         return exists;
+    }
+
+    /** Has the segment remember, after the entry has gone, that this name was deleted since the last revival. It never lacks room. */
+    public void noteDeletion(Section<?> section, String name) {
+        int era = Era.of(leastNewRevision).number();
+        if (era == 0) {
+            return;
+        }
+        String key = section.keyOf(name);
+        CatalogEntries.Builder segment = edit(key);
+        segment.putDeletedInEra(KeyHash.of(key).value(), era);
+        if (segment.getDeletedInEraCount() > MAX_DELETIONS_NOTED) {
+            segment.clearDeletedInEra().setOthersDeletedInEra(era);
+        }
+    }
+
+    /** See {@link Snapshot#eraOfLastDeletion}. */
+    public int eraOfLastDeletion(Section<?> section, String name) {
+        dependOn(Segment.numberFor(section.keyOf(name)));
+        return base.eraOfLastDeletion(section, name);
     }
 
     /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */

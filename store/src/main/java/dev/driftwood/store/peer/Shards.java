@@ -137,7 +137,7 @@ public final class Shards {
     private Located locate(KeyHash key, Answerer by, Locate locate, Deadline deadline) {
         Located located = query(key, by, Query.newBuilder().setLocate(locate), Located.parser(), deadline);
         boolean isOrphan = located.getMayBeOrphan()
-                && Orphans.isOfADeletedBucket(
+                && Orphans.isHidden(
                         located.getVersion(), buckets.sight(BucketIds.bucketOf(locate.getName()), deadline));
         return isOrphan ? located.toBuilder().clearVersion().clearExtents().build() : located;
     }

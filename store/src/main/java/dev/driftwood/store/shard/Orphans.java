@@ -16,6 +16,10 @@ import java.util.stream.Stream;
  * <p><b>Why nothing else is taken for one.</b> That the catalog lacks a bucket proves nothing, since a revival can lose its
  * creation. So the state that lacks it must also have been built on the one in which the version's writer found it. Then
  * only a deletion can have removed it, however old that state is.
+ *
+ * <p><b>If the catalog has lost the writer's state,</b> the object passes to the next bucket of that name, and is gone once that has been
+ * deleted. So the catalog notes the era of each deletion, and whatever is from an earlier one is hidden. It has room for only so many
+ * notes, and then errs towards hiding, so such an object is not collected.
  */
 public final class Orphans {
     private Orphans() {}
@@ -25,7 +29,13 @@ public final class Orphans {
     }
 
     static boolean include(Version version, Era shardsEra, BucketSighting bucket) {
-        return mayInclude(version, shardsEra) && isOfADeletedBucket(version, bucket);
+        return mayInclude(version, shardsEra) && isHidden(version, bucket);
+    }
+
+    public static boolean isHidden(Version version, BucketSighting bucket) {
+        return isOfADeletedBucket(version, bucket)
+                || (version.getBucketId() != bucket.getId()
+                        && Era.of(version.getAdmittedAt()).number() < bucket.getSeenIn().getNameFreedInEra());
     }
 
     public static boolean isOfADeletedBucket(Version version, BucketSighting bucket) {
