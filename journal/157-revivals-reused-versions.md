@@ -10,7 +10,7 @@ Versions counted on from the survivor's. Any broken promise was taken for an old
 
 ## Fix
 
-In the nth era, versions start above n times 10^12. A revival also takes an era after the last that the map knows of. A replica that has its term and its vote, and lacks only entries, is sent them again, and until then supports no candidate who lacks them.
+Each era has its own range of versions, which [entry 700](700-two-revivals-shared-an-era.md) has since changed. A revival also takes an era after the last that the map knows of. A replica that has its term and its vote, and lacks only entries, is sent them again, and until then supports no candidate who lacks them.
 
 ## Test
 

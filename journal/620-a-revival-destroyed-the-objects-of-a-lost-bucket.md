@@ -24,13 +24,11 @@ In `BucketsTest`, `theObjectsOfABucketWhoseCreationARevivalHasLostAreNotCollecte
 A number in each version. Each revival of the map's group adds one to each segment that is changed after it, and to each write to that segment's buckets.
 `Version`, `CatalogEntries` and `SegmentRevision` have a new field each, and `Scan` carries a `BucketSighting`.
 
-An object that was written under a state which the catalog has lost is never taken for an orphan. If it and its bucket are deleted later, and a second revival loses its delete, it shows in the next bucket of that name.
-Telling that apart needs a record of every deleted name, kept for ever in a catalog of fixed size, which was not tried. Showing it is the lesser harm, and
-`anObjectThatOutlivedItsBucketsLostCreationIsNotShownOnceItsNextBucketHasBeenDeleted` is expected to fail.
+An object that was written under a state which the catalog has lost is never collected. [Entry 701](701-a-deleted-object-showed-after-two-revivals.md) hides it once its bucket has been deleted.
 
 ## What was tried against it
 
 A second reader looked for an object that is hidden or collected although nobody deleted its bucket, and found none. Every kind of write takes the id and the revision from one state of the catalog.
 Stale copies, revived mirrors, several eras, splits, appends and refused deletions were followed through the code, and none was run.
 
-The rule needs each revival of the map's group to have an era of its own. A survivor whose log and map have both missed an earlier revival would use that era again. That was not followed to its end.
+The rule needs each revival of the map's group to have an era of its own. [Entry 700](700-two-revivals-shared-an-era.md) sees to that.
