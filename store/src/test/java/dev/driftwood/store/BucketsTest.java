@@ -337,11 +337,16 @@ class BucketsTest extends StoreScenario {
         b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
         assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
         revival.run();
-        assertThat(c.store().open(log, deadline())).as("while no bucket has the name").isEmpty();
+        assertThat(c.store().open(log, deadline()))
+                .as("while no bucket has the name")
+                .isEmpty();
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
 
         assertThat(c.store().open(log, deadline())).as("the deleted object").isEmpty();
-        assertThat(c.store().list(new Listing.Request(log.bucket(), "", "", "", 10), deadline()).objects()).isEmpty();
+        assertThat(c.store()
+                        .list(new Listing.Request(log.bucket(), "", "", "", 10), deadline())
+                        .objects())
+                .isEmpty();
         b.store().write(new Mutation.Append(log, TEXT), deadline());
         assertThat(c.read(log)).isEqualTo(TEXT.toByteArray());
     }
@@ -506,7 +511,8 @@ class BucketsTest extends StoreScenario {
     /** As if so many other buckets of its segment had been deleted. */
     private void noteDeletionsBeside(String bucket, int count) {
         Snapshot known = b.store().catalog().lastKnown();
-        ToIntFunction<String> segmentOf = name -> known.revisionFor(BucketEntries.BUCKETS, name).getSegment();
+        ToIntFunction<String> segmentOf =
+                name -> known.revisionFor(BucketEntries.BUCKETS, name).getSegment();
         b.store().catalog().change(deadline(), transaction -> {
             Stream.iterate(0, i -> i + 1)
                     .map(i -> "other" + i)

@@ -35,7 +35,8 @@ public final class Orphans {
     public static boolean isHidden(Version version, BucketSighting bucket) {
         return isOfADeletedBucket(version, bucket)
                 || (version.getBucketId() != bucket.getId()
-                        && Era.of(version.getAdmittedAt()).number() < bucket.getSeenIn().getNameFreedInEra());
+                        && Era.of(version.getAdmittedAt()).number()
+                                < bucket.getSeenIn().getNameFreedInEra());
     }
 
     public static boolean isOfADeletedBucket(Version version, BucketSighting bucket) {

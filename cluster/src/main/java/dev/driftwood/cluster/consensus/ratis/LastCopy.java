@@ -34,8 +34,9 @@ public final class LastCopy {
      */
     public static void appointSoleVoter(State state, NodeId voter, long reported, Era present) {
         long term = state.applied().getTerm();
-        long index =
-                Era.of(Math.max(reported, state.applied().getIndex())).next(present).firstIndex();
+        long index = Era.of(Math.max(reported, state.applied().getIndex()))
+                .next(present)
+                .firstIndex();
         LogEntryProto entry = LogEntryProto.newBuilder()
                 .setTerm(term)
                 .setIndex(index)

@@ -238,7 +238,8 @@ public final class Replicas implements AutoCloseable {
     }
 
     /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
-    synchronized void revive(LocalReplica replica, Era present, Deadline deadline) throws IOException, NotApplied, CallFailed {
+    synchronized void revive(LocalReplica replica, Era present, Deadline deadline)
+            throws IOException, NotApplied, CallFailed {
         if (!isCurrent(replica) || !LastCopy.applyWholeLog(replica.raft(), deadline)) {
             throw new NotApplied(replica.group() + " is not ready");
         }

@@ -119,7 +119,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         Era present = Era.awaitNew(InstantSource.system(), deadline);
         var revived = new HashSet<GroupId>();
         // An empty replica may be a child's, whose keys are all in its parent here. So those come last.
-        while (reviveEach(replica -> !isEmpty(replica), gone, revived, present, deadline) || !finishSplits(gone, revived)) {
+        while (reviveEach(replica -> !isEmpty(replica), gone, revived, present, deadline)
+                || !finishSplits(gone, revived)) {
             if (!deadline.pause(POLL)) {
                 throw new NotApplied("a revived shard has yet to finish a split");
             }
@@ -131,7 +132,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     }
 
     /** Returns whether there were any. */
-    private boolean reviveEach(Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Era present, Deadline deadline)
+    private boolean reviveEach(
+            Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Era present, Deadline deadline)
             throws CallFailed, IOException, NotApplied {
         List<LocalReplica> heirs = replicas.all().stream()
                 .filter(due.and(replica -> isHeir(replica, gone)))
