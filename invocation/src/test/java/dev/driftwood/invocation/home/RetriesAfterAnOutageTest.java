@@ -2,21 +2,9 @@ package dev.driftwood.invocation.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
-import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.wire.Blocked;
@@ -25,47 +13,23 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
-import dev.driftwood.invocation.wire.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** Invocations that stopped at a shard which now answers again. Each takes half a second, and the node has two cores. */
-class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
-    private static final ShardId HOME = new ShardId(1);
-    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
-
-    private final MemoryTable table = new MemoryTable();
-    private final Homes homes = new Homes(this);
-    private final List<String> started = new ArrayList<>();
-    private long index;
-    private long now;
+class RetriesAfterAnOutageTest extends ReviewedHome {
     private final Queue<Runnable> probes = new ArrayDeque<>();
     private final ShardCircuitBreaker breaker = new ShardCircuitBreaker(new Shards(), probes::add, () -> now);
     private Recovery recovery = recoveryOn(LookUps.breakerOfOneHealthyShard(), Instant.EPOCH);
     private boolean isOtherShardDown;
-    private boolean hasRoom = true;
 
     private Recovery recoveryOn(ShardCircuitBreaker breaker, Instant bootedAt) {
-        return new Recovery(
-                HOME,
-                new Recovery.Surroundings(
-                        homes,
-                        new Closing(homes, LookUps.thatFirst(_ -> {})),
-                        breaker,
-                        this,
-                        new RetryPace(2, () -> now),
-                        bootedAt,
-                        Instant.EPOCH,
-                        _ -> {},
-                        Runnable::run,
-                        () -> now));
+        return recoveryOn(breaker, LookUps.thatFirst(_ -> {}), bootedAt, Instant.EPOCH);
     }
 
     @Test
@@ -204,67 +168,6 @@ class RetriesAfterAnOutageTest implements GroupCalls, Replica, Recovery.Runner {
             }
             recovery.review(this);
         }
-    }
-
-    @Override
-    public Duration usualCpu(String code) {
-        return Duration.ofMillis(500);
-    }
-
-    @Override
-    public boolean hasRoom() {
-        return hasRoom;
-    }
-
-    @Override
-    public boolean admitRetry(Duration cpu) {
-        return hasRoom;
-    }
-
-    @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
-    @Override
-    public void start(Verdict granted) {
-        started.add(granted.getEntry().getRequest().getId());
-    }
-
-    @Override
-    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-        index++;
-        return new HomeMachine().apply(command, table, context());
-    }
-
-    @Override
-    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
-        return new HomeMachine().query(query, table, context());
-    }
-
-    @Override
-    public GroupId group() {
-        return HOME;
-    }
-
-    @Override
-    public boolean isLeader() {
-        return true;
-    }
-
-    @Override
-    public long term() {
-        return 1;
-    }
-
-    @Override
-    public Context context() {
-        return new Context(HOME, index, Roster.UNKNOWN, HashRange.ALL);
-    }
-
-    @Override
-    public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
-        return reader.apply(table, context());
     }
 
     /** The hash 0 is in another shard than the home. */

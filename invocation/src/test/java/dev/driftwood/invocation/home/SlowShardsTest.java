@@ -4,17 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
 import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Replica;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;
@@ -25,7 +17,6 @@ import dev.driftwood.invocation.wire.FirstStep;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Stamp;
-import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.ObjectCalls;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
@@ -34,20 +25,13 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** An invocation that has written, and whose attempts never end. Its shards are slow, and all their holders are heard. */
-class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircuitBreaker.Shards {
-    private static final ShardId HOME = new ShardId(1);
+class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards {
     private static final ShardId WRITTEN = new ShardId(2);
-    private static final Duration REVIEW_INTERVAL = Duration.ofMillis(100);
     private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
-    private final MemoryTable table = new MemoryTable();
-    private final Homes homes = new Homes(this);
-    private long index;
-    private long now;
     private boolean isSilent;
     private boolean isStarting;
     private boolean isElecting;
@@ -64,19 +48,7 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
                 }
                 return new WriteResult.Written(1, 0, "");
             });
-    private final Recovery recovery = new Recovery(
-            HOME,
-            new Recovery.Surroundings(
-                    homes,
-                    new Closing(homes, store),
-                    breaker,
-                    this,
-                    new RetryPace(2, () -> now),
-                    Instant.EPOCH,
-                    STARTED_AT,
-                    _ -> {},
-                    Runnable::run,
-                    () -> now));
+    private final Recovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
 
     @Test
     void theSilenceOfAShardWithSlowDisksEarnsNoNewTime() throws Exception {
@@ -326,63 +298,14 @@ class SlowShardsTest implements GroupCalls, Replica, Recovery.Runner, ShardCircu
     }
 
     @Override
-    public Duration usualCpu(String code) {
-        return Duration.ofMillis(500);
-    }
-
-    @Override
-    public boolean hasRoom() {
-        return true;
-    }
-
-    @Override
-    public boolean admitRetry(Duration cpu) {
-        return true;
-    }
-
-    @Override
-    public Duration lag() {
-        return Duration.ZERO;
-    }
-
-    @Override
-    public void start(Verdict granted) {}
-
-    @Override
     public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-        index++;
         Command parsed = Entries.parse(Command.parser(), command);
         now += parsed.hasClose() || parsed.hasFail() ? stepOfAnEnding.toNanos() : 0;
-        return new HomeMachine().apply(command, table, context());
-    }
-
-    @Override
-    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
-        return new HomeMachine().query(query, table, context());
-    }
-
-    @Override
-    public GroupId group() {
-        return HOME;
+        return super.propose(to, machine, command, deadline);
     }
 
     @Override
     public boolean isLeader() {
         return !isElecting;
-    }
-
-    @Override
-    public long term() {
-        return 1;
-    }
-
-    @Override
-    public Context context() {
-        return new Context(HOME, index, Roster.UNKNOWN, HashRange.ALL);
-    }
-
-    @Override
-    public <T> T read(MachineId machine, BiFunction<TableView, Context, T> reader) {
-        return reader.apply(table, context());
     }
 }
