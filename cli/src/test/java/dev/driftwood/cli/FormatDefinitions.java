@@ -55,7 +55,7 @@ final class FormatDefinitions {
             "store.file.Shelf#folderOf|pathOf|nameOf",
             "store.catalog.Quorums#<clinit>|lambda.*",
             "store.catalog.Section#keyOf",
-            "store.catalog.Segment#numberFor",
+            "store.catalog.Segment#numberFor|nameOfSlot",
             "invocation.home.Digests#.*",
             "invocation.rendition.RenditionFile#.*",
             "invocation.rendition.RenditionId#.*",

@@ -5,8 +5,8 @@ import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.store.object.InvalidNameException;
 import dev.driftwood.store.object.ObjectName;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The checked body of a request that makes a trigger.
@@ -19,6 +19,7 @@ record TriggerDraft(String prefix, String function, String arguments) {
     static final int MAX_BODY_BYTES = 8 << 10;
 
     private static final Set<String> FIELDS = Set.of("prefix", "function", "arguments");
+    private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
 
     static TriggerDraft parse(byte[] body) throws RequestFailure {
         JsonNode root = Json.exactTree(body);
@@ -37,11 +38,18 @@ record TriggerDraft(String prefix, String function, String arguments) {
         return new TriggerDraft(
                 checkPrefix(text(root, "prefix")),
                 text(root, "function"),
-                arguments.isObject() ? new String(Json.bytes(arguments), StandardCharsets.UTF_8) : "{}");
+                arguments.isObject() ? rewritten(arguments) : "{}");
     }
 
     String bucket() {
         return prefix.substring(0, prefix.indexOf('/'));
+    }
+
+    /** {@link Json#bytes} would escape whole surrogate pairs too, and so triple the room that a trigger can take. */
+    private static String rewritten(JsonNode arguments) {
+        return LONE_SURROGATE
+                .matcher(arguments.toString())
+                .replaceAll(lone -> "\\\\u%04X".formatted((int) lone.group().charAt(0)));
     }
 
     private static String text(JsonNode root, String field) throws RequestFailure {

@@ -37,7 +37,7 @@ public record Trigger(
         try {
             var definition = TriggerDefinition.parseFrom(entry.value().getDefinition());
             return new Trigger(
-                    entry.name(),
+                    entry.value().getName(),
                     entry.value().getId(),
                     entry.value().getPrefix(),
                     definition.getFunction(),
@@ -45,7 +45,7 @@ public record Trigger(
                     Optional.of(definition.getAccessKey()).filter(key -> !key.isEmpty()),
                     entry.modified());
         } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the trigger " + entry.name() + " is malformed", e);
+            throw new IllegalStateException("the trigger " + entry.value().getName() + " is malformed", e);
         }
     }
 

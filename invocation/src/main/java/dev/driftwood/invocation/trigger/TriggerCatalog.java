@@ -11,12 +11,18 @@ import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Subscription;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
-/** Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached. */
+/**
+ * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
+ *
+ * <p>Any key may make triggers, so their names must not decide where they lie in the catalog. Each keeps one
+ * {@linkplain Transaction#freeSlot slot} for life. While a name is deleted and used again, a copy of the catalog may have both.
+ */
 public final class TriggerCatalog {
     public static final int MAX_TRIGGERS = Subscriptions.MAX_COUNT;
 
@@ -57,12 +63,15 @@ public final class TriggerCatalog {
         return result;
     }
 
-    private PutResult put(Transaction transaction, String name, Draft draft, Predicate<Trigger> mayReplace) {
-        Optional<Trigger> old = transaction.get(Subscriptions.SECTION, name).map(Trigger::of);
+    PutResult put(Transaction transaction, String name, Draft draft, Predicate<Trigger> mayReplace) {
+        Optional<Entry<Subscription>> entry = find(transaction, name);
+        Optional<Trigger> old = entry.map(Trigger::of);
         if (old.isPresent() && !mayReplace.test(old.get())) {
             return new PutResult.NameTaken();
         }
-        if (old.isEmpty() && transaction.list(Subscriptions.SECTION).size() >= MAX_TRIGGERS) {
+        Optional<String> slot =
+                entry.map(Entry::name).or(() -> transaction.freeSlot(Subscriptions.SECTION, MAX_TRIGGERS));
+        if (slot.isEmpty()) {
             return new PutResult.TooMany();
         }
         if (old.isEmpty()
@@ -72,6 +81,7 @@ public final class TriggerCatalog {
         }
         var subscription = Subscription.newBuilder()
                 .setId(old.map(Trigger::id).orElseGet(() -> ids.nextLong(Outbox.UNMATCHED + 1, Long.MAX_VALUE)))
+                .setName(name)
                 .setPrefix(draft.prefix())
                 .setDefinition(TriggerDefinition.newBuilder()
                         .setFunction(draft.function())
@@ -80,8 +90,14 @@ public final class TriggerCatalog {
                         .build()
                         .toByteString())
                 .build();
-        long revision = transaction.put(Subscriptions.SECTION, name, subscription);
-        return new PutResult.Saved(Trigger.of(new Entry<>(name, subscription, revision, transaction.now())));
+        long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription);
+        return new PutResult.Saved(Trigger.of(new Entry<>(slot.get(), subscription, revision, transaction.now())));
+    }
+
+    private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {
+        return transaction.list(Subscriptions.SECTION).stream()
+                .filter(entry -> entry.value().getName().equals(name))
+                .findFirst();
     }
 
     private static long countMadeBy(Optional<String> accessKey, Transaction transaction) {
@@ -94,12 +110,13 @@ public final class TriggerCatalog {
     public boolean delete(String name, Predicate<Trigger> mayDelete) {
         var existed = new AtomicBoolean();
         catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
-            boolean isFound = transaction
-                    .get(Subscriptions.SECTION, name)
-                    .map(Trigger::of)
-                    .filter(mayDelete)
-                    .isPresent();
-            return isFound && existed.compareAndSet(false, transaction.remove(Subscriptions.SECTION, name));
+            Optional<Entry<Subscription>> found =
+                    find(transaction, name).filter(entry -> mayDelete.test(Trigger.of(entry)));
+            return found.isPresent()
+                    && existed.compareAndSet(
+                            false,
+                            transaction.remove(
+                                    Subscriptions.SECTION, found.get().name()));
         });
         // This may be the repeat of a call that removed the entry a moment ago and was cut off.
         catalog.awaitOldLeases();
@@ -108,7 +125,10 @@ public final class TriggerCatalog {
 
     /** Every trigger that was made before this call, by name. */
     public List<Trigger> list() {
-        return subscriptions.all(latest()).stream().map(Trigger::of).toList();
+        return subscriptions.all(latest()).stream()
+                .map(Trigger::of)
+                .sorted(Comparator.comparing(Trigger::name))
+                .toList();
     }
 
     /** As it was at most a lease ago. */

@@ -5,7 +5,6 @@ import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.invocation.InvocationService;
 import dev.driftwood.invocation.function.Functions;
 import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.outbox.Outboxes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -94,7 +93,9 @@ public final class TriggerService implements AutoCloseable {
         gauges.update(
                 triggers.stream()
                         .collect(Collectors.toMap(
-                                Entry::name, entry -> entry.value().getId())),
+                                entry -> entry.value().getName(),
+                                entry -> entry.value().getId(),
+                                (first, _) -> first)),
                 led);
         hasTriggers = !triggers.isEmpty();
         if (hasTriggers) {

@@ -5,16 +5,8 @@ import static dev.driftwood.invocation.function.FunctionCatalog.MODULES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Context;
-import dev.driftwood.cluster.consensus.GroupCalls;
-import dev.driftwood.cluster.consensus.MachineId;
-import dev.driftwood.cluster.consensus.MemoryTable;
-import dev.driftwood.cluster.consensus.Roster;
-import dev.driftwood.cluster.map.GroupId;
-import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.invocation.MemoryCatalog;
 import dev.driftwood.invocation.function.CodeStore.StoredObject;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
@@ -26,11 +18,9 @@ import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.store.catalog.Catalog;
-import dev.driftwood.store.catalog.CatalogMachine;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.ObjectName;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +29,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CodeCollectorTest implements CodeCollector.CodeObjects {
-    private final Catalog catalog = new Catalog(new OneTable(), new SimpleMeterRegistry());
+    private final Catalog catalog = MemoryCatalog.create();
     private final List<StoredObject> objects = new ArrayList<>();
     private CodeCollector.CodeInUse homes = _ -> Set.of();
     private long nanos;
@@ -231,22 +221,5 @@ class CodeCollectorTest implements CodeCollector.CodeObjects {
 
     private <R> R change(Function<Transaction, R> body) {
         return catalog.change(Deadline.after(Duration.ofSeconds(30)), body);
-    }
-
-    /** One table that stands for every group. */
-    private static final class OneTable implements GroupCalls {
-        private static final Context CONTEXT = new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL);
-
-        private final MemoryTable table = new MemoryTable();
-
-        @Override
-        public synchronized ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
-            return new CatalogMachine().apply(command, table, CONTEXT);
-        }
-
-        @Override
-        public synchronized ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
-            return new CatalogMachine().query(query, table, CONTEXT);
-        }
     }
 }

@@ -24,6 +24,11 @@ record Segment(int number, long revision, CatalogEntries entries) {
         return Math.floorMod(key.hashCode(), COUNT);
     }
 
+    /** Keys that differ only in their last character are in successive segments. */
+    static String nameOfSlot(int slot) {
+        return slot / COUNT + Character.toString('0' + slot % COUNT);
+    }
+
     static Segment of(CatalogSegment wire) {
         try {
             return new Segment(wire.getNumber(), wire.getRevision(), CatalogEntries.parseFrom(wire.getEntries()));

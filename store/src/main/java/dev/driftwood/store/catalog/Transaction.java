@@ -10,6 +10,7 @@ import dev.driftwood.store.wire.CatalogEntry;
 import dev.driftwood.store.wire.CatalogInstall;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,19 @@ public final class Transaction {
     public <T extends MessageLite> List<Entry<T>> list(Section<T> section) {
         IntStream.range(0, Segment.COUNT).forEach(this::dependOn);
         return base.list(section);
+    }
+
+    /**
+     * An unused one of so many names that are spread evenly over the segments, in the segment that has the most room. A section
+     * that others than the owner may write has only such names, so that nobody can crowd its entries into one segment.
+     */
+    public Optional<String> freeSlot(Section<?> section, int slots) {
+        return IntStream.range(0, slots)
+                .mapToObj(Segment::nameOfSlot)
+                .filter(name -> get(section, name).isEmpty())
+                .min(Comparator.comparingInt(name -> base.segment(Segment.numberFor(section.keyOf(name)))
+                        .entries()
+                        .getSerializedSize()));
     }
 
     /** Whether the primary has been revived since the entry was written, and so may have lost a later change of it. */

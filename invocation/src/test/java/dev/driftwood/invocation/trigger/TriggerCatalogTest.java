@@ -1,0 +1,91 @@
+package dev.driftwood.invocation.trigger;
+
+import static dev.driftwood.invocation.trigger.TriggerCatalog.MAX_TRIGGERS;
+import static dev.driftwood.invocation.trigger.TriggerCatalog.MAX_TRIGGERS_OF_A_KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.invocation.MemoryCatalog;
+import dev.driftwood.invocation.trigger.TriggerCatalog.Draft;
+import dev.driftwood.invocation.trigger.TriggerCatalog.PutResult;
+import dev.driftwood.store.catalog.Catalog;
+import dev.driftwood.store.catalog.Section;
+import dev.driftwood.store.catalog.Transaction;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.outbox.Subscriptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TriggerCatalogTest {
+    private static final Section<BytesValue> OWNERS = new Section<>("owners", BytesValue.parser());
+    private static final int SEGMENTS = 64;
+    private static final int SEGMENT_BYTES = 128 << 10;
+
+    private final Catalog catalog = MemoryCatalog.create();
+    private final TriggerCatalog triggers = new TriggerCatalog(catalog);
+
+    @Test
+    void whateverTheirNamesTriggersLeaveHalfOfEachSegmentToTheOwner() {
+        List<String> names =
+                namesInSegment(Subscriptions.SECTION, 7).limit(MAX_TRIGGERS).toList();
+        for (int i = 0; i < MAX_TRIGGERS; i++) {
+            try {
+                put(names.get(i), "key" + i / MAX_TRIGGERS_OF_A_KEY, "x".repeat(15_000));
+            } catch (StoreException.DiskFull _) {
+                break;
+            }
+        }
+
+        assertThatCode(() -> IntStream.range(0, SEGMENTS).forEach(segment -> fill(segment, SEGMENT_BYTES / 2)))
+                .doesNotThrowAnyException();
+        assertThat(triggers.list()).hasSize(MAX_TRIGGERS);
+        assertThat(put("another", "another", "{}")).isInstanceOf(PutResult.TooMany.class);
+    }
+
+    @Test
+    void aTriggerCanBeMadeWhileAnySegmentHasRoom() {
+        IntStream.range(0, SEGMENTS - 1).forEach(segment -> fill(segment, SEGMENT_BYTES - 100));
+
+        assertThat(put("first", "key", "x".repeat(1000))).isInstanceOf(PutResult.Saved.class);
+    }
+
+    @Test
+    void aTriggerThatIsReplacedKeepsItsIdAndAllAreListedByName() {
+        Stream.of("b", "c", "a").forEach(name -> put(name, "key", "{}"));
+        List<Long> ids = triggers.list().stream().map(Trigger::id).toList();
+
+        put("b", "key", "new");
+
+        assertThat(triggers.list()).extracting(Trigger::name).containsExactly("a", "b", "c");
+        assertThat(triggers.list()).extracting(Trigger::arguments).containsExactly("{}", "new", "{}");
+        assertThat(triggers.list()).extracting(Trigger::id).isEqualTo(ids);
+    }
+
+    private PutResult put(String name, String key, String arguments) {
+        var draft = new Draft("box/", "f", arguments, Optional.of(key));
+        return change(transaction -> triggers.put(transaction, name, draft, _ -> true));
+    }
+
+    private void fill(int segment, int bytes) {
+        String name = namesInSegment(OWNERS, segment).findFirst().orElseThrow();
+        change(transaction -> transaction.put(OWNERS, name, BytesValue.of(ByteString.copyFrom(new byte[bytes]))));
+    }
+
+    private Stream<String> namesInSegment(Section<?> section, int segment) {
+        return Stream.iterate(0, n -> n + 1)
+                .map(n -> "name" + n)
+                .filter(name -> catalog.lastKnown().revisionFor(section, name).getSegment() == segment);
+    }
+
+    private <R> R change(Function<Transaction, R> body) {
+        return catalog.change(Deadline.after(Duration.ofMinutes(1)), body);
+    }
+}
