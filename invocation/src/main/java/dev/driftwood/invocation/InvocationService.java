@@ -303,7 +303,7 @@ public final class InvocationService implements AutoCloseable {
             reports.send();
             breaker.tick();
             localHomes.review(isWarm);
-            hasBacklog = localHomes.hasBacklog();
+            hasBacklog = slowStart.isCold() && localHomes.hasBacklog();
             if (hasBacklog) {
                 slowStart.startOver();
             }

@@ -3,8 +3,10 @@ package dev.driftwood.invocation.home;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,7 +22,7 @@ final class Backlog {
 
     private final Instant nodeStartedAt;
     private final Set<Long> sequences = new HashSet<>();
-    private Set<Long> wereSuspended = Set.of();
+    private final Map<Long, Long> waitedUntil = new HashMap<>();
     private long firstIndex = Long.MIN_VALUE;
     private long seenAt;
     private long stoodStillUntil;
@@ -38,7 +40,8 @@ final class Backlog {
         return sequences.isEmpty() && !isReplaying();
     }
 
-    void see(long index, List<Unfinished> active, Set<Long> suspended, boolean holdersLookGone, long now) {
+    /** @param waiting the suspended invocations whose promised time is not running */
+    void see(long index, List<Unfinished> active, List<Long> waiting, boolean holdersLookGone, long now) {
         if (holdersLookGone || now - seenAt >= ShardCircuitBreaker.OUTAGE.toNanos()) {
             majoritySince = now;
         }
@@ -47,25 +50,25 @@ final class Backlog {
             firstIndex = index;
             stoodStillUntil = now;
         }
-        // One that is resumed has new time. And a failure that could no longer be on time would only leave one half
-        // done.
+        waiting.forEach(sequence -> waitedUntil.put(sequence, now));
+        // A failure that could no longer be on time would only leave one half done.
         List<Unfinished> old = active.stream()
                 .filter(invocation -> sequences.contains(invocation.sequence())
-                        || (isReplaying()
-                                && invocation.sentAt().isBefore(nodeStartedAt)
-                                && !wereSuspended.contains(invocation.sequence())))
-                .filter(_ -> timeWithMajority().compareTo(Watch.PROMISED_TIME) < 0)
+                        || (isReplaying() && invocation.sentAt().isBefore(nodeStartedAt)))
+                .filter(invocation -> timeWithMajorities(invocation).compareTo(Watch.PROMISED_TIME) < 0)
                 .toList();
         sequences.clear();
         old.forEach(invocation -> sequences.add(invocation.sequence()));
-        wereSuspended = suspended;
+        if (isOver()) {
+            waitedUntil.clear();
+        }
         hasWork = !holdersLookGone
                 && old.stream().anyMatch(invocation -> invocation.blocked().isEmpty());
     }
 
     /** How much of its promised time the invocation has used at least. That is zero unless it is one of these. */
     Duration timeUsedBy(Unfinished invocation) {
-        return sequences.contains(invocation.sequence()) ? timeWithMajority() : Duration.ZERO;
+        return sequences.contains(invocation.sequence()) ? timeWithMajorities(invocation) : Duration.ZERO;
     }
 
     /** Whether any of them needs nothing but CPU time to end. */
@@ -77,7 +80,8 @@ final class Backlog {
         return firstIndex == Long.MIN_VALUE || seenAt - stoodStillUntil < TIME_TO_REPLAY.toNanos();
     }
 
-    private Duration timeWithMajority() {
-        return Duration.ofNanos(seenAt - majoritySince);
+    private Duration timeWithMajorities(Unfinished invocation) {
+        long waitEnded = waitedUntil.getOrDefault(invocation.sequence(), majoritySince);
+        return Duration.ofNanos(Math.min(seenAt - majoritySince, seenAt - waitEnded));
     }
 }

@@ -223,7 +223,7 @@ public final class Recovery {
         boolean isHomeSilent = isHomeSilent(state);
         if (!backlog.isOver()) {
             boolean areHoldersGone = node.breaker().holdersLookGone(home);
-            backlog.see(state.index(), state.active(), state.suspended().keySet(), areHoldersGone, now());
+            backlog.see(state.index(), state.active(), owedNothingYet(state), areHoldersGone, now());
         }
         Map<Long, Watch> current = new HashMap<>();
         for (Unfinished invocation : state.active()) {
@@ -235,6 +235,15 @@ public final class Recovery {
             current.put(invocation.sequence(), watch);
         }
         watches = current;
+    }
+
+    /** The suspended invocations that have yet to start, or whose shard's holders are still away. */
+    private List<Long> owedNothingYet(State state) {
+        return state.suspended().entrySet().stream()
+                .filter(waiting -> waiting.getValue().getPrecedesStart()
+                        || node.breaker().holdersLookGone(new KeyHash(waiting.getValue().getKeyHash())))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /**

@@ -38,9 +38,9 @@ public final class SlowStart {
         }
     }
 
-    /** Takes the limit back to one call for each core, so that new calls leave the cores to those that were accepted before. */
+    /** Takes a cold node's limit back to one call for each core, so that new calls leave the cores to those that were accepted before. */
     public void startOver() {
-        if (progress() > 0) {
+        if (progress() > 0 && isCold()) {
             beginsAt = nanoTime.getAsLong() - 1;
         }
     }

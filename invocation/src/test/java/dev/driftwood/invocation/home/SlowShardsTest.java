@@ -36,6 +36,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     private boolean isStarting;
     private boolean isElecting;
     private boolean areHoldersGone;
+    private boolean areHoldersOfWrittenGone;
     private Instant sentAt = STARTED_AT;
     private boolean isStarved;
     private Duration stepOfAnEnding = Duration.ZERO;
@@ -126,6 +127,25 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         isSilent = true;
         reviewUntil(Duration.ofSeconds(20));
         isSilent = false;
+        reviewUntil(Duration.ofSeconds(23));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void oneThatWaitedForAShardsHoldersUntilJustAfterTheElectionHasItsTimeFromTheirReturn() throws Exception {
+        areHoldersOfWrittenGone = true;
+        restartWithOneSuspendedAndElectAfter(Duration.ofSeconds(18));
+        areHoldersOfWrittenGone = false;
+        reviewUntil(Duration.ofSeconds(36));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+        assertThat(started).isNotEmpty();
+    }
+
+    @Test
+    void butNotIfThoseHoldersStartedWithThisNode() throws Exception {
+        restartWithOneSuspendedAndElectAfter(Duration.ofSeconds(18));
         reviewUntil(Duration.ofSeconds(23));
 
         assertThat(entry().hasEnding()).as("it has ended").isTrue();
@@ -226,6 +246,19 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         reviewUntil(Watch.PROMISED_TIME);
     }
 
+    private void restartWithOneSuspendedAndElectAfter(Duration time) throws HomeUnreachable, NotApplied {
+        sentAt = STARTED_AT.minusSeconds(60);
+        InvocationNumber number = accept();
+        var suspend = Command.Suspend.newBuilder()
+                .setSequence(number.sequence())
+                .setAttempts(1)
+                .setIntents(1)
+                .setKeyHash(KeyHash.of("test/written").value())
+                .setAgeMillis(Watch.AGE_AFTER_OUTAGE.toMillis());
+        assertThat(homes.suspend(number, suspend.build())).isTrue();
+        electAfter(time);
+    }
+
     private void electAfter(Duration time) throws NotApplied {
         isStarting = true;
         isElecting = true;
@@ -274,7 +307,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     @Override
     public boolean looksDown(ShardId shard) {
-        return areHoldersGone;
+        return areHoldersGone || (areHoldersOfWrittenGone && shard.equals(WRITTEN));
     }
 
     @Override

@@ -47,6 +47,17 @@ class SlowStartTest {
         assertThat(mostOpenAtOnce()).isEqualTo(8);
     }
 
+    /** A node that started during a shard's outage sees them only when that ends, which may be hours later. */
+    @Test
+    void butTheyDoNotSetBackANodeThatHasLongBeenServing() {
+        slowStart.begin();
+        pass(Duration.ofMinutes(10));
+
+        slowStart.startOver();
+
+        assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
+    }
+
     /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
     @Test
     @ExpectedToFail(issue = "Cold nodes can accept calls that write and then time out", with = "the last one's wait")

@@ -1,0 +1,23 @@
+# 762. The end of an outage throttled a warm node
+
+## How it showed
+
+By an attack on [journal 580](580-new-calls-competed-with-those-from-before-a-restart.md), by reading and on a fake clock. A node starts while one of its shards has no majority, and serves the other shards for ten minutes.
+When that shard returns, the node goes back to one open call for each core, and refuses the rest with 429, whichever shards they need. Its limit then takes 20 s to rise again.
+
+## Cause
+
+The shard's invocations are from before the node's start, and any such invocation began the slow start anew, however long ago that start was. It also gave all of the node's groups the
+[long election timeout](583-elections-among-cold-nodes-timed-out.md) of a cold node.
+
+## Fix
+
+Both apply only while the node is cold, which ends a minute after its limit last began to rise.
+
+## Test
+
+`SlowStartTest.butTheyDoNotSetBackANodeThatHasLongBeenServing` was seen to fail without the fix. No test covers the line for the election timeout.
+
+## Cost
+
+None.
