@@ -23,7 +23,7 @@ Not charging for warming up would help calls with a low limit, but an endless lo
 ## Test
 
 `ColdCodeTest.aLoopIsHandedToTheOptimisingCompilerLongBeforeItHasUsedItsCpuTime` only checks the option, which the old value does not pass, since a test of the time itself would depend on the machine.
-`aScriptThatFitsItsLimitNativelyFitsItOnTheJvmEngine` is expected to fail.
+`aScriptThatFitsItsLimitNativelyFitsItOnTheJvmEngine` is expected to fail. Its limit is what the native run has just taken, so it does not depend on the machine's speed. The cold JVM engine took twenty times that.
 
 The campaign was run once with each threshold, with its seed 9113 but smaller: three nodes on four cores, eight clients a second, one minute. The old one broke RIGHT_RESULT with a `cpu_limit`, and the new one kept it.
 Both broke FINISHED and PROGRESS, with calls that were `timed_out`: 72% and 82% of the accepted ones succeeded. The old one also broke ANSWER.

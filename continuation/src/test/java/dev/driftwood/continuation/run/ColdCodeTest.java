@@ -32,6 +32,7 @@ class ColdCodeTest {
         assertThat(PROFILED_TURN.multipliedBy(turns)).isLessThan(Limits.MAX_CPU.dividedBy(4));
     }
 
+    /** The limit is what the native run took on this machine. Even warm, the JVM engine needs several times that. */
     @Test
     @ExpectedToFail(
             issue = "A call that fits its CPU time natively can run out of it on the JVM engine",
@@ -43,13 +44,14 @@ class ColdCodeTest {
                 for (let i = 0; i < bytes.length; i++) sum = (sum >>> 8) ^ Math.imul(sum, 31) ^ bytes[i];""");
         BothEngines cold = Guests.load(new FunctionRuntime().prepare(Scripts.build(script)));
 
-        assertThat(run(cold.each().getLast())).as("natively").isInstanceOf(Outcome.Succeeded.class);
-        assertThat(run(cold.each().getFirst())).as("on the JVM engine").isInstanceOf(Outcome.Succeeded.class);
+        LocalRunner.Result natively = run(cold.each().getLast(), Limits.DEFAULT);
+        assertThat(natively.outcome()).as("natively").isInstanceOf(Outcome.Succeeded.class);
+
+        Limits justEnough = Limits.DEFAULT.withCpu(natively.usage().cpu());
+        assertThat(run(cold.each().getFirst(), justEnough).outcome()).as("on the JVM engine").isInstanceOf(Outcome.Succeeded.class);
     }
 
-    private static Outcome run(LoadedFunction engine) {
-        return LocalRunner.inPlace(engine, Runs.objects())
-                .run(Runs.inputs("{\"bytes\": 1000000}"), Limits.DEFAULT.withCpu(Duration.ofSeconds(1)))
-                .outcome();
+    private static LocalRunner.Result run(LoadedFunction engine, Limits limits) {
+        return LocalRunner.inPlace(engine, Runs.objects()).run(Runs.inputs("{\"bytes\": 1000000}"), limits);
     }
 }
