@@ -19,7 +19,8 @@ That left [async calls](552-a-burst-of-async-calls-was-accepted.md), and calls w
 
 ## Test
 
-`SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. They use new messages, so they cannot run without the fix.
+`SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. They were seen to fail with the deferral, its end, and the pool's report of crowding each taken out. None of them covered the
+round of reports that joins the two, so `WorkerPoolTest.anEarlyAttemptThatIsHeldBackTellsItsGatewaySo` does, and fails without it. No test covers the gateway's look at its own node.
 The first reproduction now gave 12 successes, 108 refusals and no timeout, three times in a row, with three nodes on four cores.
 
 ## Cost

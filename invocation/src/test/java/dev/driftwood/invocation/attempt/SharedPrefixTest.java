@@ -8,6 +8,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.LoneTransport;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -47,13 +48,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No guest code runs here. A test says what the leader came to, and sees who takes that over. */
 @Timeout(60)
 class SharedPrefixTest {
-    private static final NodeId SELF = new NodeId("s0", 1);
     private static final InputLook SIZE = new InputLook(InputLook.Kind.VALUE, "/size");
     private static final String ARGUMENTS = "{'size': 1, 'output': 'mine'}";
     private static final AtomicLong SEEDS = new AtomicLong();
 
     private final AtomicInteger lookUps = new AtomicInteger();
-    private final Transport transport = transport();
+    private final Transport transport = LoneTransport.open();
     private final PrefixSharing sharing = new PrefixSharing(
             true,
             1 << 20,
@@ -255,12 +255,6 @@ class SharedPrefixTest {
         return follows;
     }
 
-    private static Transport transport() throws Exception {
-        var anyPort = new Address("127.0.0.1", 0);
-        var settings = new Transport.Settings(anyPort, anyPort, new Secret("known to this test alone"), 1 << 20);
-        return new Transport(SELF, settings, _ -> Optional.empty(), new SimpleMeterRegistry());
-    }
-
     private Attempt leader() throws Exception {
         while (true) {
             Attempt attempt = attempt();
@@ -294,7 +288,7 @@ class SharedPrefixTest {
         var granted = Verdict.newBuilder().addAllIntents(List.of(recorded));
         granted.getEntryBuilder()
                 .getRequestBuilder()
-                .setGateway(SELF.toString())
+                .setGateway(LoneTransport.SELF.toString())
                 .setSeed(SEEDS.incrementAndGet())
                 .setArguments(arguments.replace('\'', '"'))
                 .setCode(grants.applyTo(Code.getDefaultInstance()));

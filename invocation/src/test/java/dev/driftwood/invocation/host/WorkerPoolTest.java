@@ -16,6 +16,11 @@ import dev.driftwood.invocation.wire.Code;
 import dev.driftwood.invocation.wire.Intent;
 import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.Verdict;
+import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.invocation.LoneTransport;
+import dev.driftwood.invocation.attempt.Gateways;
+import dev.driftwood.invocation.memory.Lodger;
+import java.util.Optional;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
@@ -84,6 +89,34 @@ class WorkerPoolTest {
 
         end.complete(Step.Abandoned.CANCELLED);
         started.acquireUninterruptibly(callers.size());
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void anEarlyAttemptThatIsHeldBackTellsItsGatewaySo(@TempDir Path folder) throws Exception {
+        awaitQueued(IntStream.range(0, 20)
+                .mapToObj(_ -> Thread.startVirtualThread(
+                        () -> pool.run(attempt(Duration.ofMillis(1)), () -> computeUntil(new Semaphore(0)))))
+                .toList());
+        var _ = runAnotherFunction();
+        var heldBack = new CompletableFuture<Request>();
+        Gateways gateway = (request, first) -> {
+            if (first.hasHeldBack()) {
+                heldBack.complete(request);
+            }
+            return Optional.empty();
+        };
+        Attempt early = Attempt.beginEarly(Request.getDefaultInstance(), new Journey.Stop("node", new Habits()));
+
+        try (Transport transport = LoneTransport.open();
+                var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool);
+                Lodger lodger = lodgings.newLodger(0, early::heapBytes)) {
+            var reports = new Reports(transport, null, gateway, null, pool);
+            reports.add(new Visit(early, lodger));
+            reports.send();
+
+            assertThat(heldBack).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(early.request());
+        }
     }
 
     @Test

@@ -1,0 +1,22 @@
+package dev.driftwood.invocation;
+
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.Secret;
+import dev.driftwood.cluster.transport.Transport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Optional;
+import java.io.IOException;
+
+/** The transport of a node that has no peers. */
+public final class LoneTransport {
+    public static final NodeId SELF = new NodeId("s0", 1);
+
+    private LoneTransport() {}
+
+    public static Transport open() throws IOException {
+        var anyPort = new Address("127.0.0.1", 0);
+        var settings = new Transport.Settings(anyPort, anyPort, new Secret("known to this test alone"), 1 << 20);
+        return new Transport(SELF, settings, _ -> Optional.empty(), new SimpleMeterRegistry());
+    }
+}
