@@ -20,7 +20,7 @@ With it `DeadlyFunctionTest` passed. But:
 
 - The common call took two commands and not one: 80 for the 40 routed calls of `OneEntryTest`, and 160 for the plain ones.
 - Each refusal for a dead shard or an overloaded disk took two commands and not none, so refusing would add to the load that it is meant to shed. That was not measured.
-- `SimulationTest` failed. With seed 647 of `LONG_OUTAGE`, an invocation that had written ended as `timed_out` once its shards were back. Whether the new command caused that, or only changed the schedule, was not found out.
+- `SimulationTest` failed. With seed 647 of `LONG_OUTAGE`, an invocation that had written ended as `timed_out` once its shards were back. That turned out to be [an older bug](763-a-failed-condition-counted-as-a-write.md), which the new schedule had only brought out.
 
 That is worse than the bug, which needs a function that kills nodes, and whose caller could as well take a new id each time.
 

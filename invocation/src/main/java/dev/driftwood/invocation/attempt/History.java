@@ -33,6 +33,7 @@ final class History {
     private final ByteString branch;
     private Intent.Builder draft;
     private int step;
+    private int failedConditions;
     private long mark;
     private long bytes;
 
@@ -42,6 +43,7 @@ final class History {
         branch = packed.getBranch();
         draft = packed.getDraft().toBuilder();
         step = packed.getStep();
+        failedConditions = packed.getFailedConditions();
         mark = packed.getMark();
         bytes = packed.getBytes();
     }
@@ -54,6 +56,7 @@ final class History {
     PackedHistory pack() {
         return PackedHistory.newBuilder()
                 .setStep(step)
+                .setFailedConditions(failedConditions)
                 .setDraft(draft)
                 .addAllAhead(ahead)
                 .setMark(mark)
@@ -111,6 +114,8 @@ final class History {
         Answer answer = isReplaying() ? replay() : source.ask();
         if (answer instanceof Answer.Written written) {
             draft.setPreviousWriteVersion(written.version());
+        } else if (answer instanceof Answer.ConditionFailed) {
+            failedConditions++;
         }
         ByteString recorded = Recordings.record(answer);
         bytes += recorded.size() + draft.getDigest().size() + branch.size() + Long.BYTES;
@@ -182,6 +187,10 @@ final class History {
 
     int step() {
         return step;
+    }
+
+    int failedConditions() {
+        return failedConditions;
     }
 
     long previousWriteVersion() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.invocation.wire.AppliedWrite;
+import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Command;
 import dev.driftwood.invocation.wire.Counters;
 import dev.driftwood.invocation.wire.Ending;
@@ -330,9 +331,16 @@ final class Ledger {
 
     private Verdict block(Command.Block block) {
         running(block.getSequence())
-                .map(entry -> entries.update(entry.toBuilder().setBlocked(block.getBlocked())))
+                .map(entry -> entries.update(entry.toBuilder().setBlocked(latestOf(entry.getBlocked(), block.getBlocked()))))
                 .ifPresent(deliveries::park);
         return DENIED;
+    }
+
+    /** A rival that stopped sooner does not undo what another attempt has learnt of the intents. */
+    private static Blocked latestOf(Blocked old, Blocked reported) {
+        return reported.toBuilder()
+                .setFailedConditions(Math.max(old.getFailedConditions(), reported.getFailedConditions()))
+                .build();
     }
 
     static boolean maySuspendMore(Counters counters) {

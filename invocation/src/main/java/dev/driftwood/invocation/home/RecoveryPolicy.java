@@ -159,7 +159,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
             return isRetryAdmitted(invocation);
         }
         Duration cpu = expectedCpu(invocation);
-        boolean isItsTurn = invocation.intents() > 0
+        boolean isItsTurn = invocation.mayHaveWritten()
                 ? node.pace().isDue() || timeLeft.minus(cpu).compareTo(AMPLE_TIME) < 0
                 : node.pace().isDue() && timeLeft.compareTo(timeToRun(cpu)) >= 0;
         if (!isItsTurn || !isRetryAdmitted(invocation)) {

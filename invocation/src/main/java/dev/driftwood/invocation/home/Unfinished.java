@@ -63,6 +63,11 @@ record Unfinished(
         return Duration.ofNanos(blocked.map(Blocked::getCpuMicros).orElse(0L) * 1000);
     }
 
+    /** Whether any of its intents may have applied. */
+    boolean mayHaveWritten() {
+        return intents > blocked.map(Blocked::getFailedConditions).orElse(0);
+    }
+
     /** Whether it has a write to make at {@link #blockedAt}. */
     boolean isBlockedAtWrite() {
         return blocked.filter(Blocked::getIsWrite).isPresent();

@@ -66,6 +66,18 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     }
 
     @Test
+    void soDoesOneWhoseOnlyWriteFailedItsCondition() throws Exception {
+        InvocationNumber number = block("late", Duration.ofSeconds(16), true);
+        homes.block(number, Blocked.newBuilder().setFailedConditions(1).build());
+        // A rival that had not come so far.
+        homes.block(number, Blocked.getDefaultInstance());
+
+        reviewFor(Duration.ofSeconds(5));
+
+        assertThat(started).isEmpty();
+    }
+
+    @Test
     void anAttemptThatStoppedAtASilentShardIsNotCountedAsLost() throws Exception {
         block("id", Duration.ZERO, false);
 
@@ -148,7 +160,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
                 .getEntry());
     }
 
-    private void block(String id, Duration age, boolean hasWritten) throws HomeUnreachable {
+    private InvocationNumber block(String id, Duration age, boolean hasWritten) throws HomeUnreachable {
         FirstStep.Builder first = FirstStep.newBuilder();
         if (hasWritten) {
             first.setIntent(Intent.newBuilder().setKey("test/written"));
@@ -158,6 +170,7 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
                 homes.accept(request, first.build(), Stamp.getDefaultInstance()).getEntry());
         homes.block(number, Blocked.newBuilder().setName("test/read").build());
         homes.age(HOME, Map.of(number.sequence(), age.toMillis()));
+        return number;
     }
 
     private void reviewFor(Duration time) throws NotApplied {
