@@ -54,3 +54,6 @@ On a node that warms up slowly, an invocation that has written can fail as `time
 
 A second reader checked the removed case. It pinned a time that could not keep the promise: giving up could begin 27 s after the home's first answer, and the election comes before that.
 It is a trade, though, and makes nothing quicker: what would have finished between 19 and 27 s now fails. The 30 s come first. No restart was run for this.
+
+Another reader attacked `Backlog`, and found [journal 761](761-a-resumed-invocation-was-charged-for-its-homes-election.md). The send times that `SlowShardsTest`'s requests gained are right: only its restarts have calls from before the start,
+and no limit changed.

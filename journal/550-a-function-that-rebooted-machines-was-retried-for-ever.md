@@ -20,3 +20,7 @@ A reboot excuses only an invocation's first 15 attempts.
 ## Cost
 
 Twenty power cuts that each kill an attempt of one invocation fail it. The argument of journal 479 shows that some such number is needed.
+
+## What was tried against it
+
+A second reader looked for another way to be excused for ever, such as a clock that is stepped, which changes the time of boot. By reading, the same 15 attempts bound that.

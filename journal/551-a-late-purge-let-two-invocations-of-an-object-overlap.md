@@ -20,3 +20,7 @@ A purge leaves the events that have begun. Their invocations end them, and a lat
 ## Cost
 
 A deleted trigger's running events stay on disk until their invocations end.
+
+## What was tried against it
+
+A second reader followed the events that a purge leaves through their retries, failures and successors. By reading, each ends, and a later purge drops what is left.

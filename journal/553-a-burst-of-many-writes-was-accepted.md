@@ -26,3 +26,7 @@ The burst now gave 48 successes, 552 refusals and no timeout, when a call alone 
 ## Cost
 
 A call in a sudden burst can wait 0.9 s before it starts. 300 calls of one append took 2.2 s both with and without the fix. A burst of a function that writes a few times, slowly, is refused beyond ten for each gateway until those end.
+
+## What was tried against it
+
+A second reader saw its test fail with the gate taken out, and found by reading that a send which is never forgotten stops counting after 10 s, and that a wrong guess fades as calls end.

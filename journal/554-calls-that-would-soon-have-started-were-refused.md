@@ -20,3 +20,7 @@ A burst beyond a few seconds of work still gets some, as it does when the functi
 ## Cost
 
 If the later calls of a burst cost far more than its first ones, some may be accepted that then time out.
+
+## What was tried against it
+
+A second reader looked for a held-back turn that is never released, and for a refused send that can still be accepted, and found neither by reading.

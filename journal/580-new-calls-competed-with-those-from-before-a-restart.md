@@ -26,3 +26,7 @@ calls are slow was considered and not built: calls that wait for a shard that is
 ## Cost
 
 A restarted node can take up to 30 s longer to accept its full load.
+
+## What was tried against it
+
+A second reader found that it also set back a node that had long been serving, which is [journal 762](762-the-end-of-an-outage-throttled-a-warm-node.md).

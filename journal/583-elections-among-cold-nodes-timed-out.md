@@ -21,3 +21,7 @@ The first two cases of `ColdNodesTest`, which fail without the fix. [Journal 509
 ## Cost
 
 If both followers are cold, replacing a leader that is paused or cut off can take up to 5 s. A split vote beside a silent voter costs up to 3 s.
+
+## What was tried against it
+
+A second reader found that a warm node could get the long timeout again, which is [journal 762](762-the-end-of-an-outage-throttled-a-warm-node.md).

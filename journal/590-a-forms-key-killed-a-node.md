@@ -20,3 +20,7 @@ The places are counted first, and a key that would be too long is refused with t
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader tried the count against keys at the limit, on paper. It refuses only keys that were too long anyway.

@@ -20,3 +20,7 @@ Filling in stops once the text has passed the limit. The event is listed as `arg
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader checked that a text whose filling in stops is always over the limit, so that none is sent half filled. It is.

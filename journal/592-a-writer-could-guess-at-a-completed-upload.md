@@ -21,3 +21,7 @@ The end is shown only to the key whose mark fits, and to keys that may read the 
 ## Cost
 
 A nonce has 40 random bits in place of 64. They only tell apart uploads of one object that one key begins at the same reading of the shard's clock. For one upload in 16 million, a given other key's mark fits by chance.
+
+## What was tried against it
+
+A second reader looked for another way to the end of an upload, and found none by reading.

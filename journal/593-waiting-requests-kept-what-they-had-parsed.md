@@ -22,3 +22,7 @@ An option that is a list or an object is kept as its text. A preflight has the b
 ## Cost
 
 None. The function gets the same arguments, so renditions keep their ids.
+
+## What was tried against it
+
+A second reader followed a nested option into the arguments, the signed URL and the rendition's id. By reading, all have the same text as before.

@@ -21,3 +21,7 @@ was told that a forbidden file is missing could succeed with a wrong result.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader followed such a name into renditions and shared prefixes. By reading, both still tell a key that was refused it from one that was not. The folders that lead to a narrower grant were already visible.
