@@ -5,8 +5,8 @@ import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.Optional;
 import java.io.IOException;
+import java.util.Optional;
 
 /** The transport of a node that has no peers. */
 public final class LoneTransport {

@@ -48,7 +48,9 @@ class ColdCodeTest {
         assertThat(natively.outcome()).as("natively").isInstanceOf(Outcome.Succeeded.class);
 
         Limits justEnough = Limits.DEFAULT.withCpu(natively.usage().cpu());
-        assertThat(run(cold.each().getFirst(), justEnough).outcome()).as("on the JVM engine").isInstanceOf(Outcome.Succeeded.class);
+        assertThat(run(cold.each().getFirst(), justEnough).outcome())
+                .as("on the JVM engine")
+                .isInstanceOf(Outcome.Succeeded.class);
     }
 
     private static LocalRunner.Result run(LoadedFunction engine, Limits limits) {

@@ -59,8 +59,10 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
 
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
     void block(Attempt attempt, Blocked at) throws Superseded, HomeUnreachable {
-        Blocked blocked =
-                at.toBuilder().setCpuMicros(attempt.journey().cpuNanos() / 1000).setFailedConditions(attempt.history().failedConditions()).build();
+        Blocked blocked = at.toBuilder()
+                .setCpuMicros(attempt.journey().cpuNanos() / 1000)
+                .setFailedConditions(attempt.history().failedConditions())
+                .build();
         if (!attempt.isAccepted()) {
             claim(attempt, FirstStep.newBuilder().setBlocked(blocked));
         }

@@ -331,7 +331,8 @@ final class Ledger {
 
     private Verdict block(Command.Block block) {
         running(block.getSequence())
-                .map(entry -> entries.update(entry.toBuilder().setBlocked(latestOf(entry.getBlocked(), block.getBlocked()))))
+                .map(entry ->
+                        entries.update(entry.toBuilder().setBlocked(latestOf(entry.getBlocked(), block.getBlocked()))))
                 .ifPresent(deliveries::park);
         return DENIED;
     }

@@ -241,7 +241,8 @@ public final class Recovery {
     private List<Long> owedNothingYet(State state) {
         return state.suspended().entrySet().stream()
                 .filter(waiting -> waiting.getValue().getPrecedesStart()
-                        || node.breaker().holdersLookGone(new KeyHash(waiting.getValue().getKeyHash())))
+                        || node.breaker()
+                                .holdersLookGone(new KeyHash(waiting.getValue().getKeyHash())))
                 .map(Map.Entry::getKey)
                 .toList();
     }
