@@ -105,6 +105,23 @@ class NewcomersTest {
         cluster.runUntil(() -> c.localItems().contains("first"));
     }
 
+    /** It has replayed the log, and a restart takes it back to a state from before its removal. */
+    @Test
+    void aVoterThatLeftAndCameBackMakesAMajorityAfterARestart() throws Exception {
+        cluster.want(a, b, newcomer);
+        cluster.settle();
+        cluster.runUntil(() -> c.replica().isEmpty());
+        cluster.want(a, b, c);
+        cluster.settle();
+        a.append("second");
+
+        a.stop();
+        c.stop();
+        c.start();
+
+        assertThat(b.items()).containsExactly("first", "second");
+    }
+
     @Test
     void aNewcomerWhoseSnapshotIsAheadOfTheLeadersLastFlushJoins() throws Exception {
         for (int i = 0; i < 8; i++) {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.ratis;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 
@@ -18,25 +19,31 @@ import dev.driftwood.cluster.consensus.witness.LogPosition;
  *       configuration in which it is alone. That is why it takes a leader's state, and does not replay the log.
  * </ol>
  *
- * @param removedAt an entry from after its removal, or -1. Until that is applied, a lagging peer may count it as a voter
- * @param end where its log ended
+ * <p>Why a removed replica can start again empty. It supports only a candidate who has an entry from after the removal. Such a
+ * one has all that it acknowledged, and counts it as a voter only if it has been promoted again. What it has applied plays no
+ * part, since a restart takes that back.
+ *
+ * @param end where its log ended, or a committed entry from after its removal
  */
-public record Predecessor(long removedAt, LogPosition end, boolean wasDamaged) {
-    public static final Predecessor NONE = new Predecessor(-1, LogPosition.NONE, false);
+public record Predecessor(LogPosition end, boolean wasDamaged) {
+    public static final Predecessor NONE = new Predecessor(LogPosition.NONE, false);
 
     /** No log reaches this far. */
     public static final LogPosition UNKNOWN_END = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
     public static Predecessor of(Progress past) {
-        return new Predecessor(past.getCommitted(), LogPosition.endOf(past), past.getCommitted() < 0);
+        return past.getCommitted() < 0
+                ? new Predecessor(LogPosition.endOf(past), true)
+                : new Predecessor(new LogPosition(past.getLastTerm(), past.getCommitted()), false);
     }
 
     public boolean endIsUnknown() {
         return end.equals(UNKNOWN_END);
     }
 
-    /** Whether a replica that has applied so much may vote for a candidate whose log ends there. */
-    boolean allows(LogPosition candidate, long applied) {
-        return applied >= removedAt && !candidate.isBefore(end);
+    /** Whether the replica may vote for a candidate whose log ends there. A revived group may go on in an earlier term. */
+    boolean allows(LogPosition candidate) {
+        return !candidate.isBefore(end)
+                || (!wasDamaged && Era.of(candidate.index()).number() > Era.of(end.index()).number());
     }
 }

@@ -52,7 +52,7 @@ final class Standing {
     /** Whether it may vote for a candidate, itself included, whose log ends there. */
     boolean maySupport(LogPosition candidate) {
         return host.witnesses().isCleared(folder.group())
-                && predecessor.allows(candidate, state.applied().getIndex())
+                && predecessor.allows(candidate)
                 && host.witnesses().maySupport(folder.group(), candidate)
                 && host.witnesses().awaitVouchedFor();
     }
@@ -73,7 +73,7 @@ final class Standing {
 
     /** Whether it holds all that its {@link Predecessor} promised. */
     boolean hasCaughtUp() {
-        return !lacksState() && predecessor.allows(end(), state.applied().getIndex());
+        return !lacksState() && predecessor.allows(end());
     }
 
     /** Whether a peer whose log ends there is from before the group was revived, and so must not lead it. */

@@ -280,6 +280,7 @@ public final class Replicas implements AutoCloseable {
                     .remove(last.toBuilder()
                             .clearVoters()
                             .clearIsCatchingUp()
+                            .setLastTerm(proof.getTerm())
                             .setCommitted(proof.getIndex())
                             .setLastIndex(Math.max(last.getLastIndex(), proof.getIndex()))
                             .build());
