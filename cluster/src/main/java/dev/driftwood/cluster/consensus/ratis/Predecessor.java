@@ -44,6 +44,8 @@ public record Predecessor(LogPosition end, boolean wasDamaged) {
     /** Whether the replica may vote for a candidate whose log ends there. A revived group may go on in an earlier term. */
     boolean allows(LogPosition candidate) {
         return !candidate.isBefore(end)
-                || (!wasDamaged && Era.of(candidate.index()).number() > Era.of(end.index()).number());
+                || (!wasDamaged
+                        && Era.of(candidate.index()).number()
+                                > Era.of(end.index()).number());
     }
 }
