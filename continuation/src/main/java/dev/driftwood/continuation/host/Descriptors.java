@@ -104,10 +104,15 @@ final class Descriptors {
         return files().stream().allMatch(file -> !file.isWritable || !file.inode.equals(inode) || file.appends());
     }
 
-    /** A scratch folder has been renamed, and descriptors that are open on it or below it stay with it. */
+    /**
+     * A scratch folder is about to be renamed, and descriptors that are open on it or below it stay with it. That of a removed
+     * folder does not, since nothing would bound the length of its name.
+     */
     void followRename(String oldName, String newName) {
         for (Descriptor descriptor : open.values()) {
-            if (descriptor instanceof Directory folder && (folder.name + "/").startsWith(oldName + "/")) {
+            if (descriptor instanceof Directory folder
+                    && (folder.name + "/").startsWith(oldName + "/")
+                    && environment.inodes.inScratch(folder.name) != null) {
                 folder.name = newName + folder.name.substring(oldName.length());
             }
         }
