@@ -2,32 +2,36 @@
 
 ## How it showed
 
-A recursion of 10,000 calls, in a long function with 1,000 locals, succeeds on one engine and traps on the other.
+A recursion of 10,000 calls, in a long function with 1,000 locals, succeeded on one engine and trapped on the other.
+The first fix counted a call once for each 64 locals and operands. Then C that was built with `-O0` trapped long before 50,000 calls, though it had run on both engines.
 
 ## Cause
 
-Calls are counted alike, but bytes are not. Each engine stops at the end of its own stack, and clang and the JIT decide how large a frame is.
+Calls were counted alike, but bytes were not. Each engine stopped at the end of its own stack, and clang and the JIT decide how large a frame is.
+A compiler that does not optimise makes a local of each intermediate value: a C function of 27 lines had 547. The JVM's interpreter keeps them all in each frame, so they had to count.
 
 ## Fix
 
-Both engines count a call once for each 64 locals and operands of its function (`CallWeight`), against the same 50,000. That follows from the module alone, and is now the only way to trap for depth in a call that cannot pause.
-Both may use 248 MiB of stack, which is about 80 bytes for each value. The JIT's first frames [take about 48](195-a-move-turned-a-success-into-a-trap.md).
+- Preparing merges locals that are never needed at the same time (`LocalSharing`), in functions that have over 32 and lose a quarter by it.
+- Both engines allow 50,000 calls, and 3,200,000 locals and operands in all of them (`CallWeight`). Nothing is rounded up any more. Both counts follow from the module alone, and are the only way to trap for depth in a call that cannot pause.
 
+So 50,000 calls fit unless each really holds over 64 values. Some such limit must remain, since 50,000 frames of 1,000 live numbers are 400 MB. This one is about what the native engine's first stack of 24 MiB could hold of numbers of 64 bits.
+
+Both engines may use 248 MiB of stack, which is about 80 bytes for each value. The JIT's first frames [take about 48](195-a-move-turned-a-success-into-a-trap.md).
 The count cannot prove that this is enough, since a compiler may keep values that the function never names. A count that could would leave a script about 270 calls. So the end of the real
-stack is no longer a trap. The run is refused memory, as on a node that is full, and the platform and not the function fails if no attempt has room. That takes frames of over 5 KB from a function with few locals.
+stack is no trap. The run is refused memory, as on a node that is full, and the platform and not the function fails if no attempt has room. That takes frames of over 5 KB from a function with few locals.
 
 ## Test
 
 `WideFramesTest` has the first reproduction. It also finds the deepest recursion that fits natively, for four sizes of frame, and requires the same depth of the JVM engine as that warms up.
-A third test has frames that only clang makes large. All but the smallest size fail without the fix.
-`aFunctionWithManyLocalsNestsAsDeeplyAsAnyOther` shows the depth that this costs, and is expected to fail.
+Functions with 69 and with 1,000 intermediate values nest 49,900 calls, and one with 66 live numbers 45,000. All three trapped under the first fix.
+`LocalSharingTest` runs 3,000 random functions on V8, before and after their locals are merged.
 
 ## Cost
 
-A function with many locals nests less deeply than it could natively, even if few are live: 1,000 locals allow about 3,100 calls. A guest thread has 256 MiB of address space, which is paid for only as it is used.
-A native call loads one more word, and preparing decodes each function once more. Neither was measured. Both engines have new names, so all code is compiled again.
+A guest thread has 256 MiB of address space, which is paid for only as it is used. Each call of a function that calls others adds to one more counter and subtracts from it, and preparing decodes each function twice more. Neither was measured.
 
 ## What was tried against it
 
 A second reader had 200 clients call recursions of up to 200 MB, some of which paused, on a native node of 512 MiB and a JVM one of 1 GiB. Both lived and overflowed no stack. Most calls were refused as `overloaded`, and on the small node some were `timed_out`.
-Optimised C and Rust still nest 49,900 calls, and a script 17,552. A C function that had 69 locals because it was built with `-O0` counts twice, and trapped at 49,900.
+That was before locals were merged.

@@ -2,8 +2,14 @@ package dev.driftwood.continuation.engine;
 
 /** One instance of a module, used by one thread at a time. Its whole state is its memory and its globals. */
 public interface Guest {
-    /** Counted by {@link CallWeight}, so that whether a recursion traps never depends on the engine. */
+    /** Of functions that call others. */
     int MAX_CALL_DEPTH = 50_000;
+
+    /**
+     * The most {@link CallWeight} of all the running functions. {@link #STACK_BYTES} leaves about 80 bytes for each value, and the
+     * JIT's first frames take 48.
+     */
+    int MAX_STACK_VALUES = 3_200_000;
 
     /**
      * What guest code may use of its thread's stack, which has 8 MiB more for one frame and for the host. A compiler may keep more

@@ -156,7 +156,7 @@ public final class Preparation {
         if (usesExceptions) {
             module = ExceptionLowering.apply(EntryPoint.isolate(module, true));
         }
-        return UnwindTransform.apply(Normalisation.apply(EntryPoint.isolate(module, false)));
+        return UnwindTransform.apply(LocalSharing.apply(Normalisation.apply(EntryPoint.isolate(module, false))));
     }
 
     /** Each engine validates the module anew, so the sandbox does not depend on its rewriting. */

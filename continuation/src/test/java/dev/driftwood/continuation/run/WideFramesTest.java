@@ -9,7 +9,6 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.local.LocalRunner;
-import dev.driftwood.testing.ExpectedToFail;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,13 +54,24 @@ class WideFramesTest {
         }
     }
 
-    /** C that is built without optimisation can have this many locals. */
-    @Test
-    @ExpectedToFail(issue = "A function with many locals traps before 50,000 nested calls", with = "nested too deeply")
-    void aFunctionWithManyLocalsNestsAsDeeplyAsAnyOther() {
-        for (LoadedFunction engine : recursion(69, "", "").each()) {
+    /** As in C that is built without optimisation, each local holds one intermediate value. */
+    @ParameterizedTest
+    @ValueSource(ints = {69, 1_000})
+    void aFunctionWithManyLocalsNestsAsDeeplyAsAnyOther(int locals) {
+        String steps = forEach(locals, "(local.set N (i64.const N)) (i64.store (i32.const 0) (local.get N))");
+        for (LoadedFunction engine : recursion(locals, steps, "").each()) {
             assertThat(((Step.Finished) run(engine, 49_900)).outcome()).isInstanceOf(Outcome.Succeeded.class);
         }
+    }
+
+    @Test
+    void aFewMoreLiveLocalsCostOnlyALittleDepth() {
+        BothEngines recursion = recursion(
+                66,
+                forEach(66, "(local.set N (i64.load (i32.const N0)))"),
+                forEach(66, "(i64.store (i32.const N0) (local.get N))"));
+
+        assertThat(recursion.each()).allMatch(engine -> succeeds(engine, 45_000));
     }
 
     /** clang computes each quotient once and keeps it across the call, though the function names none of them. */
@@ -94,7 +104,7 @@ class WideFramesTest {
     /** It goes as deep as its arguments are long. */
     private static BothEngines recursion(int locals, String before, String after) {
         return Guests.wat("""
-                (module (import "driftwood" "arguments" (func $arguments (param i32 i32) (result i32))) (memory 1)
+                (module (import "driftwood" "arguments" (func $arguments (param i32 i32) (result i32))) (memory 2)
                   (func $down (param $left i32) (local %s) %s
                     (if (local.get $left) (then (call $down (i32.sub (local.get $left) (i32.const 1))))) %s)
                   (func (export "_start") (call $down (call $arguments (i32.const 0) (i32.const 0)))))""".formatted("i64 ".repeat(locals), before, after));

@@ -130,6 +130,7 @@ final class ModuleTranslator {
                 + "#define DW_LEAST_BYTES " + (long) module.initialPages() * Host.WASM_PAGE_BYTES + "\n"
                 + "#define DW_TABLE_SIZE " + module.tableSize() + "\n"
                 + "#define DW_MAX_DEPTH " + Guest.MAX_CALL_DEPTH + "\n"
+                + "#define DW_MAX_WEIGHT " + Guest.MAX_STACK_VALUES + "\n"
                 + "#define DW_FREE_STACK_BYTES " + Host.FREE_STACK_BYTES + "\n"
                 + "#define DW_STACK_BYTES " + Guest.STACK_BYTES + "\n";
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Java's side of {@code binding.h}, whose instance it lays out:
  *
  * <pre>
- * 0 memory's base   8 its pages   12 excess   16 accessible bytes   24 stopped   28 depth   32 calls   40 leaf
+ * 0 memory's base   8 its pages   12 weight   16 accessible bytes   24 stopped   28 depth   32 calls   40 leaf
  * 48 stack floor    56 host       64 host threw           72 way out   80 globals, 8 bytes each
  * </pre>
  */
@@ -38,7 +38,7 @@ final class NativeGuest implements Guest {
 
     private static final int BASE = 0;
     private static final int PAGES = 8;
-    private static final int EXCESS = 12;
+    private static final int WEIGHT = 12;
     private static final int ACCESSIBLE = 16;
     private static final int STOPPED = 24;
     private static final int DEPTH = 28;
@@ -99,7 +99,7 @@ final class NativeGuest implements Guest {
         assert thread.running == null;
         thread.running = this;
         instance.set(JAVA_INT, DEPTH, 0);
-        instance.set(JAVA_INT, EXCESS, 0);
+        instance.set(JAVA_INT, WEIGHT, 0);
         instance.set(ADDRESS, CALLS, thread.calls);
         instance.set(JAVA_LONG, LEAF, NO_LEAF);
         try {

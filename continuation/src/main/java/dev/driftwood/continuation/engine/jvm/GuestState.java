@@ -29,6 +29,7 @@ public final class GuestState extends EndiveMemory {
     public final long[] globals;
     public volatile boolean stopped;
     int depth;
+    int values;
 
     /**
      * Only the JIT knows the sizes of frames, and guest code must never come near the end of the stack, where an overflow
@@ -90,10 +91,12 @@ public final class GuestState extends EndiveMemory {
         callsThatFit = callsThatFitted;
     }
 
+    /** The weight of a piece of a split function is zero, since it is no call to the other engine. */
     public void enter(int weight) {
         poll();
-        depth += weight;
-        if (depth > Guest.MAX_CALL_DEPTH) {
+        depth += Math.min(weight, 1);
+        values += weight;
+        if (depth > Guest.MAX_CALL_DEPTH || values > Guest.MAX_STACK_VALUES) {
             throw new Trap(Cause.CALL_DEPTH);
         }
         if (--callsThatFit < 0) {
@@ -118,6 +121,7 @@ public final class GuestState extends EndiveMemory {
     public void leave(int weight) {
         poll();
         callsThatFit = Math.min(callsThatFit + 1, callsThatFitted);
-        depth -= weight;
+        depth -= Math.min(weight, 1);
+        values -= weight;
     }
 }

@@ -44,6 +44,7 @@ final class JvmGuest implements Guest {
     @Override
     public void run() {
         int depth = state.depth;
+        int values = state.values;
         long[] frame = state.frame;
         long frameBytes = state.frameBytes;
         state.beginStack();
@@ -55,6 +56,7 @@ final class JvmGuest implements Guest {
             throw new Trap(trap.why(), guestStack(trap));
         } finally {
             state.depth = depth;
+            state.values = values;
             state.frame = frame;
             state.frameBytes = frameBytes;
         }

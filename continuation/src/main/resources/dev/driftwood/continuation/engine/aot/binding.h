@@ -13,7 +13,7 @@ typedef float f32; typedef double f64;
 typedef struct {
   u8 *base;
   u32 pages;
-  u32 excess; /* what the running functions weigh beyond one each */
+  u32 weight; /* of all the running functions */
   u64 size;
   volatile u32 stopped;
   volatile u32 depth; /* these three are read after a trap, which clang cannot see */
@@ -67,16 +67,16 @@ typedef union __attribute__((packed)) {
 
 #define DW_ENTER_LEAF(index, weight) DW_MEMORY; instance->leaf = index
 #define DW_LEAVE_LEAF instance->leaf = -1
-#define DW_ENTER(index, weight)           \
+#define DW_ENTER(index, own_weight)       \
   DW_MEMORY;                              \
   const u32 dw_depth = instance->depth++; \
   instance->calls[dw_depth] = index;      \
   DW_POLL;                                \
-  enum { dw_excess = weight - 1 };        \
-  instance->excess += dw_excess;          \
-  DW_REQUIRE(dw_depth + instance->excess < DW_MAX_DEPTH, CALL_DEPTH); \
+  enum { dw_weight = own_weight };        \
+  instance->weight += dw_weight;          \
+  DW_REQUIRE(dw_depth < DW_MAX_DEPTH && instance->weight <= DW_MAX_WEIGHT, CALL_DEPTH); \
   if (!DW_LIKELY((char *)__builtin_frame_address(0) > instance->stack_floor)) dw_lower_floor(instance)
-#define DW_LEAVE instance->depth = dw_depth; instance->excess -= dw_excess
+#define DW_LEAVE instance->depth = dw_depth; instance->weight -= dw_weight
 #define DW_CHECK_CALLEE(at, id) DW_REQUIRE(at < DW_TABLE_SIZE && dw_table[at].signature == id, BAD_FUNCTION_POINTER)
 
 #ifdef DW_ENTRY_POINT
