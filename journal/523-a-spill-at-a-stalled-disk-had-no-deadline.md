@@ -14,16 +14,21 @@ Spills were written, read and deleted on the threads that needed them, and a wai
 Other threads do that, and are waited for for 6 s. If the file was not made by then, the continuation stays in memory. If the write stalled within it, or the file does not come back, it is computed again, as a damaged spill is.
 Nothing more is spilled while such a transfer is overdue.
 
+At first a spill was only brought into the page cache by such a thread, and then read through a mapping. A page that the kernel dropped in between was waited for without end.
+Now its reader never touches the file. A continuation is restored from an `Encoding`, which lends its bytes piece by piece, and a spill's pieces of 256 KiB are read by those threads.
+The 6 s are for all the pieces, and each gives 25 ms back, so a disk that crawls is given up too.
+
 The cache of prepared modules was left alone. Only the lab's clusters have one, and only a deployment or a compilation uses it, never a call.
 
 ## Test
 
-`StalledSpillsTest` has a write that does not end, and a pipe for the file that does not open. Both cases were seen to time out on the old code. It was not tried on a frozen file system.
+`StalledSpillsTest` has a write that does not end, and a pipe for the file that does not open. Both cases were seen to time out on the old code. A third case stalls the file after its first piece. It uses the new interface, so it could not run on the old code.
+It was not tried on a frozen file system.
 
 ## Cost
 
-A change of threads for each spill, and one more mapping when it is read. Neither was measured. A continuation that a stalled write holds keeps its memory until the disk answers, though its budget is free by then.
-If the kernel drops a spill's pages between their loading and their use, and the disk stalls just then, that read still waits.
+A change of threads for each spill that is written, and for each piece that is read. A spill of several pieces is read twice, once for its checksum, through a buffer on the heap. None of that was measured.
+A continuation that a stalled write holds keeps its memory until the disk answers, though its budget is free by then.
 
 ## What was tried against it
 

@@ -14,11 +14,14 @@ Code is downloaded into a temporary file, and that write had no deadline. The at
 Each download has a thread of its own, and is given up if one write takes 5 s. That saved 9 of the 12. The other three had their homes on that node, and a home's leader runs its retries itself.
 So the node then also counts as having a slow disk, and hands over its leads.
 
+Native code is written out once more, to be loaded. That has a thread of its own too (`LibraryLoader`), and is given up after 5 s, and a second more for each 8 MiB. The node then hands over its leads in the same way,
+and begins no other load until that one has ended. Loading from a file in memory would need no disk, but the kernel could then never take the pages of a long library back.
+
 ## Test
 
 `CodeDownloadsTest.aDownloadToAStalledDiskGivesUp` times out without the deadline. On the real nodes, all 12 calls now end as they should, in their second attempt.
-`StalledLoadsTest` shows the wait that is left, with a pipe for a file in the temporary folder, and is expected to fail.
+`StalledLoadsTest` has a pipe for a file in the temporary folder, and waited without end before loads had their deadline. That part was not run on real nodes.
 
 ## Cost
 
-A platform thread for each download, of which there are at most 64. A call that meets the stall is 5 s late. A stall that begins after the download, while native code is written out to be loaded, is still waited for.
+A platform thread for each download, of which there are at most 64. A call that meets the stall is 5 s late. Each load of native code starts a thread.

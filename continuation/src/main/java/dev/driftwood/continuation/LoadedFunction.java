@@ -13,7 +13,11 @@ public interface LoadedFunction {
      *
      * @return the same pending effect with its continuation, or {@link Step.Abandoned#OUT_OF_BUDGET}
      */
-    Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException;
+    Step restore(Encoding encoded, Supervisor supervisor) throws InvalidContinuationException;
+
+    default Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException {
+        return restore(Encoding.of(encoded), supervisor);
+    }
 
     /**
      * Like {@link #restore}, but as a run with other inputs. The caller must have checked that they give the same answer to

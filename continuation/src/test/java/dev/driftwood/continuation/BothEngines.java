@@ -75,7 +75,7 @@ public final class BothEngines implements LoadedFunction {
     }
 
     @Override
-    public Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException {
+    public Step restore(Encoding encoded, Supervisor supervisor) throws InvalidContinuationException {
         return next().restore(encoded, supervisor);
     }
 

@@ -2,6 +2,7 @@ package dev.driftwood.invocation;
 
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.LoadedFunction;
@@ -21,7 +22,8 @@ public record Reserving(Supervisor supervisor, long residentBytes) implements Co
         }
 
         @Override
-        public Step restore(MemorySegment encoded, Supervisor supervisor) {
+        public Step restore(Encoding encoded, Supervisor supervisor) {
+            encoded.pieceAt(0);
             throw noCode();
         }
 

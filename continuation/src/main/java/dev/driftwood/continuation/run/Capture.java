@@ -1,5 +1,6 @@
 package dev.driftwood.continuation.run;
 
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.engine.Host;
@@ -119,7 +120,7 @@ final class Capture {
         try {
             run.reserveSavedStack(paused.getRegisters().getStack().size());
             loadRegisters(run, paused);
-            copyPages(paused.getPages(), encoded.pages(), run.sandbox.slot.bytes());
+            copyPages(encoded, run.sandbox.slot.bytes());
             return run.askAgain();
         } catch (RuntimeException | Error e) {
             run.close();
@@ -136,18 +137,20 @@ final class Capture {
         run.waiting = waitingOf(run.program, paused);
     }
 
-    private static void copyPages(Pages pages, MemorySegment contents, MemorySegment memory) {
-        long at = 0;
+    private static void copyPages(EncodedContinuation encoded, MemorySegment memory) {
+        Pages pages = encoded.run().getPages();
+        Encoding contents = encoded.frame();
+        long at = encoded.pagesAt();
         long previousEnd = 0;
         for (ChangedRange range : pages.getChangedList()) {
             require(range.getAddress() >= previousEnd && range.getLength() > 0, "its pages are out of order");
             require(range.getLength() <= pages.getMemoryBytes() - range.getAddress(), "a page lies outside its memory");
-            require(range.getLength() <= contents.byteSize() - at, "some of its pages are missing");
-            MemorySegment.copy(contents, at, memory, range.getAddress(), range.getLength());
+            require(range.getLength() <= contents.size() - at, "some of its pages are missing");
+            contents.copy(at, memory.asSlice(range.getAddress(), range.getLength()));
             at += range.getLength();
             previousEnd = range.getAddress() + range.getLength();
         }
-        require(at == contents.byteSize(), "it has more bytes than pages");
+        require(at == contents.size(), "it has more bytes than pages");
     }
 
     private static Waiting waitingOf(Program program, PausedRun paused) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.Limits;
 import dev.driftwood.continuation.wire.ChangedRange;
@@ -25,7 +26,7 @@ import java.util.zip.CRC32C;
  *
  * The pages stay outside the message so that they are copied once each way, straight from and to the guest's memory.
  */
-record EncodedContinuation(PausedRun run, MemorySegment pages) {
+record EncodedContinuation(PausedRun run, Encoding frame, long pagesAt) {
     private static final int MAGIC = 0x4E43_5744;
     private static final int VERSION = 2;
     private static final int VERSION_AT = 4;
@@ -64,7 +65,7 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
             MemorySegment.copy(memory, range.getAddress(), frame, at, range.getLength());
             at += range.getLength();
         }
-        frame.set(WORD, CRC_AT, checksum(frame));
+        frame.set(WORD, CRC_AT, checksum(Encoding.of(frame)));
     }
 
     /**
@@ -72,30 +73,38 @@ record EncodedContinuation(PausedRun run, MemorySegment pages) {
      *
      * @param payForHeap is told how much of a sound frame is about to be copied to the heap
      */
-    static EncodedContinuation decode(MemorySegment frame, ByteString moduleHash, LongConsumer payForHeap)
+    static EncodedContinuation decode(Encoding frame, ByteString moduleHash, LongConsumer payForHeap)
             throws InvalidContinuationException {
-        require(frame.byteSize() >= RUN_AT && frame.get(WORD, 0) == MAGIC, "it is not a continuation");
-        require(frame.byteSize() <= MAX_BYTES, "it is larger than any continuation can be");
-        int version = frame.get(WORD, VERSION_AT);
+        require(frame.size() >= RUN_AT, "it is not a continuation");
+        MemorySegment header = MemorySegment.ofArray(new byte[RUN_AT]);
+        frame.copy(0, header);
+        require(header.get(WORD, 0) == MAGIC, "it is not a continuation");
+        require(frame.size() <= MAX_BYTES, "it is larger than any continuation can be");
+        int version = header.get(WORD, VERSION_AT);
         require(version == VERSION, "it has version " + version + ", and this release reads " + VERSION);
-        require(frame.get(WORD, CRC_AT) == checksum(frame), "it is corrupt or cut short: its checksum is wrong");
+        require(header.get(WORD, CRC_AT) == checksum(frame), "it is corrupt or cut short: its checksum is wrong");
         var hash =
-                ByteString.copyFrom(frame.asSlice(HASH_AT, LENGTH_AT - HASH_AT).toArray(JAVA_BYTE));
+                ByteString.copyFrom(header.asSlice(HASH_AT, LENGTH_AT - HASH_AT).toArray(JAVA_BYTE));
         require(hash.equals(moduleHash), "it belongs to another module");
-        int length = frame.get(WORD, LENGTH_AT);
-        require(length >= 0 && length <= Math.min(MAX_RUN_BYTES, frame.byteSize() - RUN_AT), "its length is wrong");
+        int length = header.get(WORD, LENGTH_AT);
+        require(length >= 0 && length <= Math.min(MAX_RUN_BYTES, frame.size() - RUN_AT), "its length is wrong");
         payForHeap.accept(length);
+        byte[] message = new byte[length];
+        frame.copy(RUN_AT, MemorySegment.ofArray(message));
         try {
-            PausedRun run = PausedRun.parseFrom(frame.asSlice(RUN_AT, length).toArray(JAVA_BYTE));
-            return new EncodedContinuation(run, frame.asSlice(RUN_AT + length));
+            return new EncodedContinuation(PausedRun.parseFrom(message), frame, (long) RUN_AT + length);
         } catch (InvalidProtocolBufferException e) {
             throw new InvalidContinuationException("its state does not parse", e);
         }
     }
 
-    private static int checksum(MemorySegment frame) {
+    private static int checksum(Encoding frame) {
         var crc = new CRC32C();
-        crc.update(frame.asSlice(HASH_AT).asByteBuffer());
+        for (long at = HASH_AT; at < frame.size(); ) {
+            MemorySegment piece = frame.pieceAt(at);
+            crc.update(piece.asByteBuffer());
+            at += piece.byteSize();
+        }
         return (int) crc.getValue();
     }
 

@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.run;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.InputLook;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
@@ -12,6 +13,7 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.Usage;
 import dev.driftwood.continuation.engine.Host;
+import dev.driftwood.continuation.engine.StalledDiskException;
 import dev.driftwood.continuation.host.Environment;
 import dev.driftwood.continuation.host.HostFunction;
 import dev.driftwood.continuation.host.Imports;
@@ -99,7 +101,7 @@ final class Program implements LoadedFunction {
             pool = pool == null ? tryToShare() : pool;
             Sandbox sandbox = pool == null ? null : pool.take();
             return sandbox == null ? loadFor(run) : sandbox;
-        } catch (InvalidModuleException _) {
+        } catch (InvalidModuleException | StalledDiskException _) {
             // It has loaded before, so the module is not at fault.
             throw new MemoryRefused();
         }
@@ -197,17 +199,17 @@ final class Program implements LoadedFunction {
     }
 
     @Override
-    public Step restore(MemorySegment encoded, Supervisor supervisor) throws InvalidContinuationException {
+    public Step restore(Encoding encoded, Supervisor supervisor) throws InvalidContinuationException {
         return restore(encoded, null, supervisor);
     }
 
     @Override
     public Step restoreForAnother(MemorySegment encoded, Inputs inputs, Supervisor supervisor)
             throws InvalidContinuationException {
-        return restore(encoded, inputs, supervisor);
+        return restore(Encoding.of(encoded), inputs, supervisor);
     }
 
-    private Step restore(MemorySegment encoded, @Nullable Inputs others, Supervisor supervisor)
+    private Step restore(Encoding encoded, @Nullable Inputs others, Supervisor supervisor)
             throws InvalidContinuationException {
         var reservation = new Reservation(supervisor);
         try {
@@ -230,6 +232,6 @@ final class Program implements LoadedFunction {
             throw new InvalidContinuationException("it has looked at its time or its randomness");
         }
         Environment.setInputs(owned, inputs);
-        return new EncodedContinuation(run.build(), decoded.pages());
+        return new EncodedContinuation(run.build(), decoded.frame(), decoded.pagesAt());
     }
 }

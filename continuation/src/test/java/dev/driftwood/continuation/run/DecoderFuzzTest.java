@@ -11,6 +11,7 @@ import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.BothEngines;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.Inputs;
 import dev.driftwood.continuation.InvalidContinuationException;
@@ -91,7 +92,8 @@ class DecoderFuzzTest {
     void aForgeryWithARightChecksumIsRejectedOrEndsLikeAnyFunction(@ForAll Random random)
             throws InvalidContinuationException {
         Sample sample = SAMPLES.get(random.nextInt(SAMPLES.size()));
-        var genuine = EncodedContinuation.decode(MemorySegment.ofArray(sample.encoded), sample.program.hash, _ -> {});
+        MemorySegment frame = MemorySegment.ofArray(sample.encoded);
+        var genuine = EncodedContinuation.decode(Encoding.of(frame), sample.program.hash, _ -> {});
         Message forged = genuine.run();
         for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
             forged = mutate(forged, random);
@@ -104,7 +106,7 @@ class DecoderFuzzTest {
         var budget = new CountingSupervisor(128 << 20);
 
         try {
-            Step restored = sample.program.restore(reframe(sample.encoded, run.build(), genuine.pages()), budget);
+            Step restored = sample.program.restore(reframe(sample.encoded, run.build(), frame.asSlice(genuine.pagesAt())), budget);
             LocalRunner.onGuestThread(() -> answerWithZeros(restored));
         } catch (InvalidContinuationException rejected) {
             assertThat(rejected).hasMessageStartingWith("its checksum is right, but ");

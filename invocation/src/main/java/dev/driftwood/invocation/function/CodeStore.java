@@ -5,6 +5,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.continuation.engine.StalledDiskException;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.invocation.wire.StoredCode;
 import dev.driftwood.store.ObjectStore;
@@ -96,6 +97,12 @@ final class CodeStore implements CodeCollector.CodeObjects {
                 }
             }
         }
+    }
+
+    /** Moves this node's homes elsewhere, since a home's leader runs its retries itself. Returns the failure to throw. */
+    StoreException stalled(StalledDiskException cause) {
+        liveness.noteOwnDiskStalled();
+        return new StoreException.Unavailable("this node's disk does not take the code", cause);
     }
 
     /** It needs every shard. */

@@ -5,6 +5,7 @@ import static dev.driftwood.invocation.function.FunctionCatalog.FUNCTIONS;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.engine.StalledDiskException;
 import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.prepare.ModuleParts;
 import dev.driftwood.continuation.run.LoadedCode;
@@ -107,7 +108,7 @@ public final class Deployment {
                     return loaded.captureStartUp(parts.image(), limits, memory);
                 }
             });
-        } catch (InvalidModuleException e) {
+        } catch (InvalidModuleException | StalledDiskException e) {
             throw new StoreException.Unavailable("this node cannot load the module: " + e.getMessage(), e);
         }
     }

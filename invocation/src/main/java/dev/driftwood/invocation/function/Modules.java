@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.engine.StalledDiskException;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import dev.driftwood.continuation.run.LoadedCode;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,7 +145,7 @@ public final class Modules {
         ModuleRecord image = recordOf(hash, Optional.empty());
         CodeOnEngine code = loadCode(image.getCodeHash());
         MappedBytes bytes = codeStore.read(image.getPortable());
-        return new LoadedModule(loaders.call(() -> code.code().withImage(bytes, memory)), code.fallbackReason());
+        return new LoadedModule(onLoader(() -> code.code().withImage(bytes, memory)), code.fallbackReason());
     }
 
     /** The code with this hash, on the best engine that it has been compiled for. */
@@ -177,8 +179,16 @@ public final class Modules {
             return known;
         }
         MappedBytes bytes = codeStore.read(stored);
-        LoadedCode fetched = loaders.call(() -> runtime.loadCode(bytes));
+        LoadedCode fetched = onLoader(() -> runtime.loadCode(bytes));
         return sharedCode.get(stored, _ -> fetched);
+    }
+
+    private <T> T onLoader(Callable<T> load) throws InvalidModuleException {
+        try {
+            return loaders.call(load);
+        } catch (StalledDiskException e) {
+            throw codeStore.stalled(e);
+        }
     }
 
     /** This node's copy of the catalog will do if it names the objects, which are never changed once they are named. */

@@ -9,6 +9,7 @@ import dev.driftwood.continuation.LoadedFunction;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Usage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Optional;
@@ -131,8 +132,8 @@ final class Parked implements Continuation {
     private Step restore(SpillFolder.Spill spill) {
         try (spill;
                 var _ = lodgings.stalls().begin()) {
-            return spill.read(encoded -> function.restore(encoded, lodger));
-        } catch (IOException | InvalidContinuationException e) {
+            return function.restore(spill.read(), lodger);
+        } catch (UncheckedIOException | InvalidContinuationException e) {
             log.warn("A spilled continuation is lost, and will be computed again: {}", e.getMessage());
             return Step.Abandoned.OUT_OF_BUDGET;
         }
@@ -162,8 +163,9 @@ final class Parked implements Continuation {
                 },
                 spill -> {
                     try {
-                        return spill.read(target::copyFrom);
-                    } catch (IOException | InvalidContinuationException e) {
+                        spill.read().copy(0, target.asSlice(0, spill.bytes()));
+                        return target;
+                    } catch (UncheckedIOException e) {
                         throw new IllegalStateException("a spilled continuation is lost", e);
                     }
                 });

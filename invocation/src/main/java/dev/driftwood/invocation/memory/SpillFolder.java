@@ -9,15 +9,20 @@ import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.state.FreeSpace;
 import dev.driftwood.continuation.Continuation;
-import dev.driftwood.continuation.InvalidContinuationException;
+import dev.driftwood.continuation.Encoding;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Continuations on disk, one encoded continuation to a file. They are soft state and carry their own checksum, so
- * nothing is synced, and a restart clears the folder. Files are mapped, because there is no memory for a buffer.
+ * nothing is synced, and a restart clears the folder. There is no memory for a whole copy, so
+ * files are written through a mapping, and read in small pieces.
  *
  * <p>A wait for a stalled disk cannot be interrupted, so other threads do the waiting, and a caller gives up on them in time.
  */
@@ -41,16 +47,17 @@ public final class SpillFolder {
     /** After this an invocation had better be run again elsewhere. */
     private static final Duration PATIENCE = Duration.ofSeconds(6);
 
+    private static final int PIECE_BYTES = 256 << 10;
+
+    /** A reader regains this much of its patience with each piece, so only a disk that crawls or stalls uses that up. */
+    private static final Duration TIME_FOR_A_PIECE = Duration.ofMillis(25);
+
     private static final Executor TRANSFERS = Executors.newFixedThreadPool(
             16, Thread.ofPlatform().name("spill-", 0).daemon().factory());
     private static final Executor DELETIONS = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("spill-deleter").daemon().factory());
 
     private static final Logger log = LoggerFactory.getLogger(SpillFolder.class);
-
-    interface Reader<T> {
-        T read(MemorySegment encoded) throws InvalidContinuationException;
-    }
 
     /** The disk stalled in the middle of a continuation. That cannot be used again, and is closed when the write ends. */
     static final class StalledWriteException extends IOException {
@@ -101,7 +108,7 @@ public final class SpillFolder {
         var isClaimed = new AtomicBoolean();
         CompletableFuture<Void> written = start(() -> spill.fill(rest, isClaimed));
         try {
-            await(written);
+            await(written, patience);
             return spill;
         } catch (IOException e) {
             var _ = written.whenComplete((_, _) -> spill.close());
@@ -128,9 +135,9 @@ public final class SpillFolder {
                 TRANSFERS);
     }
 
-    private void await(CompletableFuture<Void> transfer) throws IOException {
+    private void await(CompletableFuture<Void> transfer, Duration limit) throws IOException {
         try {
-            var _ = Alarms.await(transfer, Deadline.after(patience));
+            var _ = Alarms.await(transfer, Deadline.after(limit));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -177,22 +184,9 @@ public final class SpillFolder {
             }
         }
 
-        /** Brings it into the page cache, so that its reader need not wait for the disk. */
-        private void load() throws IOException {
-            try (var file = FileChannel.open(path, READ);
-                    var arena = Arena.ofConfined()) {
-                file.map(MapMode.READ_ONLY, 0, bytes, arena).load();
-            }
-        }
-
-        <T> T read(Reader<T> reader) throws IOException, InvalidContinuationException {
-            await(start(this::load));
-            try (var file = FileChannel.open(path, READ);
-                    var arena = Arena.ofConfined()) {
-                return reader.read(file.map(MapMode.READ_ONLY, 0, bytes, arena));
-            } catch (InternalError e) {
-                throw new IOException("cannot read " + path, e);
-            }
+        /** Its bytes, which throw {@link UncheckedIOException} if the disk does not give them back in time. */
+        Encoding read() {
+            return new Pieces(path, bytes);
         }
 
         @Override
@@ -202,6 +196,54 @@ public final class SpillFolder {
                 delete(path);
                 lease.close();
             });
+        }
+    }
+
+    /** Its reader never touches the file, not even through a mapping, whose pages the kernel could drop at any moment. */
+    private final class Pieces implements Encoding {
+        private final Path path;
+        private final int size;
+        private final ByteBuffer piece;
+        private long start;
+        private Duration patienceLeft = patience;
+
+        Pieces(Path path, int size) {
+            this.path = path;
+            this.size = size;
+            this.piece = ByteBuffer.allocate(Math.min(size, PIECE_BYTES)).limit(0);
+        }
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public MemorySegment pieceAt(long offset) {
+            if (offset < start || offset >= start + piece.limit()) {
+                long began = System.nanoTime();
+                start = offset;
+                try {
+                    await(start(this::fill), patienceLeft);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                Duration left = patienceLeft.minusNanos(System.nanoTime() - began);
+                patienceLeft = Collections.min(List.of(patience, left.plus(TIME_FOR_A_PIECE)));
+            }
+            return MemorySegment.ofBuffer(piece).asSlice(offset - start);
+        }
+
+        private void fill() throws IOException {
+            piece.clear().limit((int) Math.min(piece.capacity(), size - start));
+            try (var file = FileChannel.open(path, READ)) {
+                while (piece.hasRemaining()) {
+                    if (file.read(piece, start + piece.position()) < 0) {
+                        throw new EOFException(path + " is cut short");
+                    }
+                }
+            }
+            piece.flip();
         }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.continuation.mapped.MappedBytes;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,9 +17,6 @@ class StalledLoadsTest {
 
     /** A pipe stands in for a file that does not open. It is met by a process's first use of its temporary folder. */
     @Test
-    @ExpectedToFail(
-            issue = "A disk that stalls while native code is written out is waited for",
-            with = "it still waits")
     void aLoadOfNativeCodeAtAStalledDiskGivesUp(@TempDir Path folder) throws Exception {
         Path pipe = Files.createDirectory(folder.resolve("driftwood-prepare")).resolve("owner.lock");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())

@@ -1,17 +1,20 @@
 package dev.driftwood.invocation.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
+import dev.driftwood.continuation.Encoding;
 import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Usage;
 import dev.driftwood.invocation.Reserving;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +59,7 @@ class StalledSpillsTest {
 
     @Test
     void aWriteThatStallsHoldsUpNeitherItsOwnerNorAnotherContinuation() throws Exception {
-        Parked stalled = park(new Stalling());
+        Parked stalled = park(new Stalling(1));
         do {
             // On a busy disk the file may be late, which leaves the continuation in memory.
             assertThat(stalled.spill()).isFalse();
@@ -77,6 +80,26 @@ class StalledSpillsTest {
     @Test
     void aSpillThatTheDiskDoesNotGiveBackIsComputedAgain() throws Exception {
         Parked parked = spillUntilItWorks();
+        Path pipe = stallEveryFile();
+
+        assertThat(parked.resume(ANSWER)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
+        new RandomAccessFile(pipe.toFile(), "rw").close();
+    }
+
+    @Test
+    void aDiskThatStallsInTheMiddleOfASpillIsNotWaitedFor() throws Exception {
+        var spills = new SpillFolder(folder, MIB, Duration.ofSeconds(10));
+        var large = new Stalling(MIB);
+        diskRecovers.complete(null);
+        Encoding encoding = spills.write(large).read();
+        long lent = encoding.pieceAt(0).byteSize();
+        Path pipe = stallEveryFile();
+
+        assertThatExceptionOfType(UncheckedIOException.class).isThrownBy(() -> encoding.pieceAt(lent));
+        new RandomAccessFile(pipe.toFile(), "rw").close();
+    }
+
+    private Path stallEveryFile() throws Exception {
         List<Path> files;
         try (var listed = Files.list(folder)) {
             files = listed.toList();
@@ -88,9 +111,7 @@ class StalledSpillsTest {
             Files.deleteIfExists(file);
             Files.createLink(file, pipe);
         }
-
-        assertThat(parked.resume(ANSWER)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
-        new RandomAccessFile(pipe.toFile(), "rw").close();
+        return pipe;
     }
 
     private Parked spillUntilItWorks() {
@@ -110,6 +131,12 @@ class StalledSpillsTest {
 
     /** Its encoding waits as it would for a page of the mapped file. */
     private final class Stalling implements Continuation {
+        private final int encodedBytes;
+
+        Stalling(int encodedBytes) {
+            this.encodedBytes = encodedBytes;
+        }
+
         @Override
         public void encodeTo(MemorySegment target) {
             writeBegan.complete(null);
@@ -128,7 +155,7 @@ class StalledSpillsTest {
 
         @Override
         public int encodedBytes() {
-            return 1;
+            return encodedBytes;
         }
 
         @Override

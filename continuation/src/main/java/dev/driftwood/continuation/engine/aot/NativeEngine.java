@@ -82,7 +82,7 @@ public final class NativeEngine implements Engine {
     @Override
     public Code load(MappedBytes compiled) throws InvalidModuleException {
         try {
-            return new NativeLibrary(compiled);
+            return LibraryLoader.load(compiled);
         } catch (IOException | IllegalArgumentException e) {
             throw new InvalidModuleException("its native code cannot be loaded here: " + e.getMessage(), e);
         }
