@@ -17,11 +17,14 @@ public interface Engine {
      */
     MappedBytes compile(MappedBytes wasm, IntConsumer progress) throws InvalidModuleException;
 
-    /** The quick part, done by every node that runs the function. */
+    /** The quick part, done by every node that runs the function. It may throw {@link StalledDiskException}. */
     Code load(MappedBytes compiled) throws InvalidModuleException;
 
     /** A module's code, shared by all its guests. */
     interface Code {
+        /** Code is in files, or is loaded as it is called, so very long code counts only for this much. */
+        long MOST_COUNTED_BYTES = 32 << 20;
+
         /** Leaves the memory alone: the caller lays out the initial image. */
         Guest instantiate(MemorySegment memory, Host host);
 

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * code is loaded while one of those functions is, so the JVM engine also warms it up only once. Thread-safe.
  */
 public final class LoadedCode {
-    /** Code is in files, or is loaded as it is called, so very long code counts only for this much. */
-    private static final long MOST_COUNTED_BYTES = 32 << 20;
-
     final PreparedCode prepared;
 
     private final MappedBytes compiled;
@@ -102,7 +99,7 @@ public final class LoadedCode {
         Engine.Code loaded = acquire();
         try {
             var image = new StoredImage(serialized);
-            long offHeapBytes = Math.min(loaded.footprintBytes() - loaded.heapBytes(), MOST_COUNTED_BYTES)
+            long offHeapBytes = Math.min(loaded.footprintBytes() - loaded.heapBytes(), Engine.Code.MOST_COUNTED_BYTES)
                     + Image.footprintOf(image.segments());
             return new Program(this, image, new Program.Footprint(loaded.heapBytes(), offHeapBytes), keeper);
         } catch (IllegalArgumentException e) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.zip.DeflaterInputStream;
@@ -12,15 +13,25 @@ import java.util.zip.InflaterInputStream;
 /** Defines one module's classes as they are needed. They are unloaded together when the function is dropped. */
 final class GuestClassLoader extends ClassLoader {
     private final Map<String, MappedBytes> packedClasses;
+    private final ClassSpace.Account account;
 
-    GuestClassLoader(Map<String, MappedBytes> packedClasses) {
+    GuestClassLoader(Map<String, MappedBytes> packedClasses, ClassSpace space) {
         super(GuestClassLoader.class.getClassLoader());
         this.packedClasses = packedClasses;
+        this.account = space.openAccount();
     }
 
     static ByteString pack(byte[] classFile) {
         try (var packed = new DeflaterInputStream(new ByteArrayInputStream(classFile))) {
             return ByteString.readFrom(packed);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static long unpackedSize(ByteString packed) {
+        try (var unpacked = new InflaterInputStream(packed.newInput())) {
+            return unpacked.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -39,6 +50,7 @@ final class GuestClassLoader extends ClassLoader {
         }
         try (var unpacked = new InflaterInputStream(packed.newInput())) {
             byte[] classFile = unpacked.readAllBytes();
+            account.pay(classFile.length);
             return defineClass(name, classFile, 0, classFile.length);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);

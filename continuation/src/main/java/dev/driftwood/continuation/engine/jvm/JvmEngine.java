@@ -3,6 +3,9 @@ package dev.driftwood.continuation.engine.jvm;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.InvalidModuleException;
 import dev.driftwood.continuation.binary.BinaryModule;
+import dev.driftwood.continuation.binary.Encoder;
+import dev.driftwood.continuation.binary.ModuleDeclarations;
+import dev.driftwood.continuation.binary.Opcodes;
 import dev.driftwood.continuation.engine.Engine;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
@@ -15,12 +18,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Constructor;
+import java.util.ArrayList;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.IntConsumer;
 import run.endive.runtime.Instance;
 import run.endive.runtime.Machine;
 import run.endive.wasm.Parser;
 import run.endive.wasm.WasmModule;
+import run.endive.wasm.types.SectionId;
 
 /**
  * Compiles a module to class files once, when it is prepared. Loading it then parses only a skeleton, and a class is
@@ -32,10 +38,12 @@ public final class JvmEngine implements Engine {
 
     private static final long PARSED_OVER_BINARY_SKELETON = 64;
 
-    /** Endive gives each instance its own table, its own list of functions and an object for each global. */
+    /** Endive gives each instance its own table, its own lists of what the module declares, and an object for each global. */
     private static final long GUEST_BYTES_PER_ENTRY = 8;
 
     private static final long GUEST_BYTES_PER_GLOBAL = 64;
+
+    private static final int ACTIVE_SEGMENT = 0;
 
     private record LoadedClasses(
             WasmModule skeleton, Constructor<? extends Machine> machine, long footprintBytes, long heapBytes)
@@ -51,7 +59,10 @@ public final class JvmEngine implements Engine {
                     ? 0
                     : skeleton.tableSection().getTable(0).limits().min();
             return GUEST_BYTES_PER_ENTRY
-                            * (tableEntries + skeleton.functionSection().functionCount())
+                            * (tableEntries + skeleton.functionSection().functionCount()
+                    + skeleton.importSection().importCount()
+                    + skeleton.typeSection().typeCount()
+                    + skeleton.elementSection().elementCount())
                     + GUEST_BYTES_PER_GLOBAL * skeleton.globalSection().globalCount();
         }
 
@@ -61,13 +72,19 @@ public final class JvmEngine implements Engine {
     }
 
     private final SplitThresholds thresholds;
+    private final ClassSpace classSpace;
 
     public JvmEngine() {
         this(SplitThresholds.DEFAULT);
     }
 
     public JvmEngine(SplitThresholds thresholds) {
+        this(thresholds, ClassSpace.OF_PROCESS);
+    }
+
+    JvmEngine(SplitThresholds thresholds, ClassSpace classSpace) {
         this.thresholds = thresholds;
+        this.classSpace = classSpace;
     }
 
     @Override
@@ -80,9 +97,12 @@ public final class JvmEngine implements Engine {
         var module = BinaryModule.of(wasm.toByteString());
         byte[] skeleton = module.skeleton().bytes();
         var code = JvmCode.newBuilder()
-                .setSkeleton(ByteString.copyFrom(skeleton))
+                .setSkeleton(withPlainTable(module.skeleton()).encode())
                 .putAllClasses(ClassCompiler.compile(module, parseValidated(skeleton), thresholds, progress));
         code.putClasses(MemoryAccess.OUT_OF_LINE_CLASS, GuestClassLoader.pack(MemoryAccess.outOfLineClass()));
+        code.setClassBytes(code.getClassesMap().values().stream()
+                .mapToLong(GuestClassLoader::unpackedSize)
+                .sum());
         try {
             return MappedBytes.writtenBy(code.build()::writeTo);
         } catch (IOException e) {
@@ -99,16 +119,38 @@ public final class JvmEngine implements Engine {
             var fields = new MessageFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
             JvmCode code = JvmCode.parseFrom(fields.rest());
             WasmModule skeleton = parseValidated(code.getSkeleton().toByteArray());
-            Constructor<? extends Machine> machine = new GuestClassLoader(fields.map(JvmCode.CLASSES_FIELD_NUMBER))
+            Constructor<? extends Machine> machine = new GuestClassLoader(fields.map(JvmCode.CLASSES_FIELD_NUMBER), classSpace)
                     .loadClass(ClassCompiler.MAIN_CLASS)
                     .asSubclass(Machine.class)
                     .getConstructor(Instance.class);
             long heapBytes = PARSED_OVER_BINARY_SKELETON * code.getSkeleton().size();
+            // Code that repeats itself deflates to almost nothing.
+            long classBytes = Math.max(LOADED_OVER_PACKED_CLASSES * compiled.size(), code.getClassBytes());
             return new LoadedClasses(
-                    skeleton, machine, LOADED_OVER_PACKED_CLASSES * compiled.size() + heapBytes, heapBytes);
+                    skeleton, machine, classBytes + heapBytes, heapBytes);
         } catch (IOException | ReflectiveOperationException e) {
             throw new InvalidModuleException("the compiled code is damaged", e);
         }
+    }
+
+    /**
+     * With one element segment for each run of functions in its table, and no others. An entry takes a hundred bytes once it is
+     * parsed, and only the table's size bounds how many there are.
+     */
+    private static BinaryModule withPlainTable(BinaryModule skeleton) {
+        SortedMap<Long, Integer> table = ModuleDeclarations.of(skeleton).table();
+        var segments = new ArrayList<ByteString>();
+        for (long start : table.keySet()) {
+            if (!table.containsKey(start - 1)) {
+                var functions = new ArrayList<ByteString>();
+                for (long place = start; table.containsKey(place); place++) {
+                    functions.add(new Encoder().u32(table.get(place)).build());
+                }
+                var segment = new Encoder().u32(ACTIVE_SEGMENT).bytes(Opcodes.I32_CONST).s32((int) start);
+                segments.add(segment.bytes(Opcodes.END).vector(functions).build());
+            }
+        }
+        return skeleton.with(SectionId.ELEMENT, new Encoder().vector(segments).build());
     }
 
     private static WasmModule parseValidated(byte[] wasm) {

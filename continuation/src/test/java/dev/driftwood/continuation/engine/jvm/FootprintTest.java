@@ -1,0 +1,94 @@
+package dev.driftwood.continuation.engine.jvm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.continuation.CountingSupervisor;
+import dev.driftwood.continuation.Guests;
+import dev.driftwood.continuation.Inputs;
+import dev.driftwood.continuation.InvalidModuleException;
+import dev.driftwood.continuation.Limits;
+import dev.driftwood.continuation.LoadedFunction;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.continuation.Supervisor;
+import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
+import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.run.FunctionRuntime;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A module can choose the JVM engine on any node, so what it makes that engine keep must be in a budget. */
+class FootprintTest {
+    private static final int MIB = 1 << 20;
+
+    /** Of the heap, for whatever else happens in this JVM. */
+    private static final int NOISE_BYTES = 8 * MIB;
+
+    /** Its classes have over 2 MiB, and it calls into each. */
+    private static final byte[] REPETITIVE = prepare(
+            ("(func i32.const 0 " + "i32.load ".repeat(1_200) + "drop)").repeat(48),
+            IntStream.rangeClosed(1, 48).mapToObj("(call %d)"::formatted).collect(Collectors.joining()));
+
+    @Test
+    void elementSegmentsTakeNoHeapThatIsNotPaidFor() throws InvalidModuleException {
+        byte[] prepared = prepare("(table 1 funcref)" + "(elem func 0)".repeat(200_000), "");
+        LoadedFunction function = new FunctionRuntime().load(prepared);
+        var budget = new CountingSupervisor(Long.MAX_VALUE);
+        long before = usedHeap();
+
+        List<Step> parked = Stream.generate(() -> start(function, budget)).limit(100).toList();
+
+        assertThat(usedHeap() - before).isLessThan(budget.held() / Supervisor.HEAP_WEIGHT + NOISE_BYTES);
+        parked.forEach(step -> ((Step.Yielded) step).rest().close());
+    }
+
+    @Test
+    void aLongElementSegmentTakesNoHeapThatIsNotPaidFor() throws InvalidModuleException {
+        byte[] prepared = prepare("(elem func " + "0 ".repeat(900_000) + ")", "");
+        long before = usedHeap();
+
+        LoadedFunction function = new FunctionRuntime().load(prepared);
+
+        assertThat(usedHeap() - before).isLessThan(function.footprintBytes() + NOISE_BYTES);
+        Reference.reachabilityFence(function);
+    }
+
+    @Test
+    void codeThatRepeatsItselfCountsForItsWholeSize() throws InvalidModuleException {
+        assertThat(new FunctionRuntime().load(REPETITIVE).footprintBytes()).isGreaterThan(2 * MIB);
+    }
+
+    @Test
+    void veryLongCodeIsRefusedMemoryOnceItsSpaceIsFullAndOtherCodeStillRuns() throws InvalidModuleException {
+        var engine = new JvmEngine(SplitThresholds.DEFAULT, new ClassSpace(MIB, MIB));
+        var runtime = new FunctionRuntime(engine, WrittenPages.best());
+        LoadedFunction veryLong = runtime.load(REPETITIVE);
+
+        assertThat(start(veryLong, Supervisor.UNBOUNDED)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
+        assertThat(start(veryLong, Supervisor.UNBOUNDED)).isEqualTo(Step.Abandoned.OUT_OF_BUDGET);
+        assertThat(start(runtime.load(prepare("", "")), Supervisor.UNBOUNDED)).isInstanceOf(Step.Yielded.class);
+    }
+
+    /** It runs the code, and then pauses. */
+    private static byte[] prepare(String fields, String code) {
+        return Guests.prepare(Guests.assemble("""
+                (module (import "driftwood" "open" (func (param i32 i32) (result i32))) (memory 1) %s
+                  (func (export "_start") %s (drop (call 0 (i32.const 0) (i32.const 3)))))""".formatted(fields, code)));
+    }
+
+    private static Step start(LoadedFunction function, Supervisor supervisor) {
+        return LocalRunner.onGuestThread(
+                () -> function.start(new Inputs("{}", 0, Instant.EPOCH), Limits.DEFAULT, supervisor));
+    }
+
+    private static long usedHeap() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}
