@@ -100,8 +100,8 @@ final class LocalSharing {
             int local = instruction.index();
             if (namesLocal(instruction) && renamed[local] == NEVER) {
                 ValueType type = function.locals().get(local);
-                Queue<Integer> queue =
-                        holders.computeIfAbsent(type, _ -> new PriorityQueue<>(Comparator.comparingInt(it -> last[it])));
+                Queue<Integer> queue = holders.computeIfAbsent(
+                        type, _ -> new PriorityQueue<>(Comparator.comparingInt(it -> last[it])));
                 if (!unshared.get(local) && !queue.isEmpty() && last[queue.element()] < first[local]) {
                     renamed[local] = renamed[queue.remove()];
                 } else {

@@ -43,14 +43,17 @@ class LocalSharingTest {
                     (i32.and (call $coin) (i32.gt_s (global.get $fuel) (i32.const 0))))
                   %s)""".formatted(functions));
 
-        byte[] after = LocalSharing.apply(BinaryModule.of(ByteString.copyFrom(before))).bytes();
+        byte[] after =
+                LocalSharing.apply(BinaryModule.of(ByteString.copyFrom(before))).bytes();
 
         assertThat(after).isNotEqualTo(before);
         assertThat(resultsOf(after)).hasSize(FUNCTIONS).isEqualTo(resultsOf(before));
     }
 
     private static List<String> resultsOf(byte[] wasm) {
-        return new String(Guests.output(wasm, "node", "-e", RUN_EACH), UTF_8).lines().toList();
+        return new String(Guests.output(wasm, "node", "-e", RUN_EACH), UTF_8)
+                .lines()
+                .toList();
     }
 
     private String function(int index) {

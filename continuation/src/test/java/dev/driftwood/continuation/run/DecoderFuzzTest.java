@@ -106,7 +106,8 @@ class DecoderFuzzTest {
         var budget = new CountingSupervisor(128 << 20);
 
         try {
-            Step restored = sample.program.restore(reframe(sample.encoded, run.build(), frame.asSlice(genuine.pagesAt())), budget);
+            Step restored = sample.program.restore(
+                    reframe(sample.encoded, run.build(), frame.asSlice(genuine.pagesAt())), budget);
             LocalRunner.onGuestThread(() -> answerWithZeros(restored));
         } catch (InvalidContinuationException rejected) {
             assertThat(rejected).hasMessageStartingWith("its checksum is right, but ");

@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ClassSpace {
     /** The heap's limit is all that is known here of the process's size. */
-    static final ClassSpace OF_PROCESS = new ClassSpace(
-            Engine.Code.MOST_COUNTED_BYTES, Runtime.getRuntime().maxMemory() / 2);
+    static final ClassSpace OF_PROCESS =
+            new ClassSpace(Engine.Code.MOST_COUNTED_BYTES, Runtime.getRuntime().maxMemory() / 2);
 
     /** Only the collector finds the classes that nobody uses any more, but no function may keep it running. */
     private static final Duration BETWEEN_COLLECTIONS = Duration.ofMinutes(1);

@@ -59,10 +59,11 @@ public final class JvmEngine implements Engine {
                     ? 0
                     : skeleton.tableSection().getTable(0).limits().min();
             return GUEST_BYTES_PER_ENTRY
-                            * (tableEntries + skeleton.functionSection().functionCount()
-                    + skeleton.importSection().importCount()
-                    + skeleton.typeSection().typeCount()
-                    + skeleton.elementSection().elementCount())
+                            * (tableEntries
+                                    + skeleton.functionSection().functionCount()
+                                    + skeleton.importSection().importCount()
+                                    + skeleton.typeSection().typeCount()
+                                    + skeleton.elementSection().elementCount())
                     + GUEST_BYTES_PER_GLOBAL * skeleton.globalSection().globalCount();
         }
 
@@ -119,15 +120,15 @@ public final class JvmEngine implements Engine {
             var fields = new MessageFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
             JvmCode code = JvmCode.parseFrom(fields.rest());
             WasmModule skeleton = parseValidated(code.getSkeleton().toByteArray());
-            Constructor<? extends Machine> machine = new GuestClassLoader(fields.map(JvmCode.CLASSES_FIELD_NUMBER), classSpace)
+            Constructor<? extends Machine> machine = new GuestClassLoader(
+                            fields.map(JvmCode.CLASSES_FIELD_NUMBER), classSpace)
                     .loadClass(ClassCompiler.MAIN_CLASS)
                     .asSubclass(Machine.class)
                     .getConstructor(Instance.class);
             long heapBytes = PARSED_OVER_BINARY_SKELETON * code.getSkeleton().size();
             // Code that repeats itself deflates to almost nothing.
             long classBytes = Math.max(LOADED_OVER_PACKED_CLASSES * compiled.size(), code.getClassBytes());
-            return new LoadedClasses(
-                    skeleton, machine, classBytes + heapBytes, heapBytes);
+            return new LoadedClasses(skeleton, machine, classBytes + heapBytes, heapBytes);
         } catch (IOException | ReflectiveOperationException e) {
             throw new InvalidModuleException("the compiled code is damaged", e);
         }
@@ -146,7 +147,10 @@ public final class JvmEngine implements Engine {
                 for (long place = start; table.containsKey(place); place++) {
                     functions.add(new Encoder().u32(table.get(place)).build());
                 }
-                var segment = new Encoder().u32(ACTIVE_SEGMENT).bytes(Opcodes.I32_CONST).s32((int) start);
+                var segment = new Encoder()
+                        .u32(ACTIVE_SEGMENT)
+                        .bytes(Opcodes.I32_CONST)
+                        .s32((int) start);
                 segments.add(segment.bytes(Opcodes.END).vector(functions).build());
             }
         }

@@ -42,7 +42,8 @@ class FootprintTest {
         var budget = new CountingSupervisor(Long.MAX_VALUE);
         long before = usedHeap();
 
-        List<Step> parked = Stream.generate(() -> start(function, budget)).limit(100).toList();
+        List<Step> parked =
+                Stream.generate(() -> start(function, budget)).limit(100).toList();
 
         assertThat(usedHeap() - before).isLessThan(budget.held() / Supervisor.HEAP_WEIGHT + NOISE_BYTES);
         parked.forEach(step -> ((Step.Yielded) step).rest().close());
