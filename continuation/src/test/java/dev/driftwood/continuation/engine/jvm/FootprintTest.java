@@ -15,7 +15,6 @@ import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -57,7 +56,7 @@ class FootprintTest {
         LoadedFunction function = new FunctionRuntime().load(prepared);
 
         assertThat(usedHeap() - before).isLessThan(function.footprintBytes() + NOISE_BYTES);
-        Reference.reachabilityFence(function);
+        function.unload();
     }
 
     @Test
