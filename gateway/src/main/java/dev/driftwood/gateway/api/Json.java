@@ -73,7 +73,7 @@ public final class Json {
     }
 
     /** The body as a tree, in which no number has been rounded. */
-    static JsonNode exactTree(byte[] body) throws RequestFailure {
+    public static JsonNode exactTree(byte[] body) throws RequestFailure {
         try {
             return MAPPER.reader()
                     .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

@@ -73,8 +73,8 @@ public record RenditionEndpoints(
         Optional<Instant> expires =
                 seconds.map(life -> Instant.ofEpochSecond(clock.instant().getEpochSecond() + Long.parseLong(life)));
         try (var _ = call.admission().admitBody(call.request(), MAX_SIGNED_BYTES, MEMORY_PER_BYTE)) {
-            ObjectNode arguments = Json.parse(call.request().readAdmittedBody(MAX_SIGNED_BYTES), ObjectNode.class);
-            if (!arguments.path("source").isTextual()) {
+            if (!(Json.exactTree(call.request().readAdmittedBody(MAX_SIGNED_BYTES)) instanceof ObjectNode arguments)
+                    || !arguments.path("source").isTextual()) {
                 throw ErrorCode.INVALID_ARGUMENT.because("The arguments need a source, as BUCKET/KEY.");
             }
             ObjectName source = ObjectName.parse(arguments.remove("source").asText());

@@ -256,6 +256,14 @@ class RenditionsTest {
         assertEveryNodeServes(url, "cbf43926");
     }
 
+    @Test
+    void itRoundsNoNumberInThem() {
+        var arguments = BodyPublishers.ofString("{\"source\": \"test/a\", \"huge\": 1e400, \"id\": 9007199254740993.0}");
+
+        assertThat(owner.send("POST", "/v1/functions/sample/urls", arguments).json().path("url").asText())
+                .contains("?huge=1E%2B400&id=9007199254740993.0&");
+    }
+
     private static void assertEveryNodeServes(String url, String text) {
         nodes().forEach(node ->
                 assertThat(node.client().send("GET", url).orThrow().text()).isEqualTo(text));
