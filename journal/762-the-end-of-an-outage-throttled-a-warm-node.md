@@ -12,11 +12,11 @@ The shard's invocations are from before the node's start, and any such invocatio
 
 ## Fix
 
-Both apply only while the node is cold, which ends a minute after its limit last began to rise.
+Both apply only until the node has been ready for a minute. A first try counted from its start, and so spared a node that had waited for its witnesses and was still cold.
 
 ## Test
 
-`SlowStartTest.butTheyDoNotSetBackANodeThatHasLongBeenServing` was seen to fail without the fix. No test covers the line for the election timeout.
+`SlowStartTest.butTheyDoNotSetBackANodeThatHasLongBeenServing` was seen to fail without the fix, and the case after it with the first try. No test covers the line for the election timeout.
 
 ## Cost
 

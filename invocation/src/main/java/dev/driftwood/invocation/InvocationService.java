@@ -303,7 +303,7 @@ public final class InvocationService implements AutoCloseable {
             reports.send();
             breaker.tick();
             localHomes.review(isWarm);
-            hasBacklog = slowStart.isCold() && localHomes.hasBacklog();
+            hasBacklog = slowStart.isNew() && localHomes.hasBacklog();
             if (hasBacklog) {
                 slowStart.startOver();
             }

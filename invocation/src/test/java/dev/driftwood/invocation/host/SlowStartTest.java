@@ -58,6 +58,17 @@ class SlowStartTest {
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
     }
 
+    @Test
+    void aNodeThatHasLongWaitedToBecomeReadyIsSetBack() {
+        pass(Duration.ofMinutes(10));
+        slowStart.begin();
+        pass(Duration.ofSeconds(5));
+
+        slowStart.startOver();
+
+        assertThat(mostOpenAtOnce()).isEqualTo(2);
+    }
+
     /** Calls that take turns at a lock, for a second each while the nodes are cold. They wait for no core, so no queue shows. */
     @Test
     @ExpectedToFail(issue = "Cold nodes can accept calls that write and then time out", with = "the last one's wait")
