@@ -258,9 +258,13 @@ class RenditionsTest {
 
     @Test
     void itRoundsNoNumberInThem() {
-        var arguments = BodyPublishers.ofString("{\"source\": \"test/a\", \"huge\": 1e400, \"id\": 9007199254740993.0}");
+        var arguments =
+                BodyPublishers.ofString("{\"source\": \"test/a\", \"huge\": 1e400, \"id\": 9007199254740993.0}");
 
-        assertThat(owner.send("POST", "/v1/functions/sample/urls", arguments).json().path("url").asText())
+        assertThat(owner.send("POST", "/v1/functions/sample/urls", arguments)
+                        .json()
+                        .path("url")
+                        .asText())
                 .contains("?huge=1E%2B400&id=9007199254740993.0&");
     }
 
