@@ -21,17 +21,18 @@ class JitMemoryTest {
 
     @Test
     void aSmallFunctionCannotMakeTheJitTakeTheMemoryOfANode() {
-        byte[] prepared = Guests.prepare(Guests.assemble("""
+        byte[] prepared = Guests.prepare(
+                Guests.assemble("""
                 (module (memory 1)
                   (func $wide (local %s) (local.set 0 (i32.load (i32.const 0))) %s)
                   (func (export "_start") (local i32)
-                    (loop (call $wide) (br_if 0 (i32.lt_u (local.tee 0 (i32.add (local.get 0) (i32.const 1))) (i32.const 300))))))""".formatted(
- "i32 ".repeat(6_000), "(loop (br_if 0 (local.get 0)))".repeat(500))));
+                    (loop (call $wide) (br_if 0 (i32.lt_u (local.tee 0 (i32.add (local.get 0) (i32.const 1))) (i32.const 300))))))""".formatted("i32 ".repeat(6_000), "(loop (br_if 0 (local.get 0)))".repeat(500))));
 
         List<String> printed = new String(
                         Guests.output(
                                 prepared,
-                                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                                Path.of(System.getProperty("java.home"), "bin", "java")
+                                        .toString(),
                                 "@" + Guests.HOME.resolve("jvm.options"),
                                 "-Xmx128m",
                                 // The call waits for the JIT, so its peak has passed when the call ends.
@@ -54,7 +55,8 @@ class JitMemoryTest {
 
         static void main() throws IOException, InvalidModuleException {
             var function = new FunctionRuntime().load(System.in.readAllBytes());
-            System.out.println(LocalRunner.inPlace(function, new LocalObjects()).run("{}").outcome());
+            System.out.println(
+                    LocalRunner.inPlace(function, new LocalObjects()).run("{}").outcome());
             Files.readAllLines(Path.of("/proc/self/status")).stream()
                     .filter(line -> line.startsWith("VmHWM"))
                     .forEach(System.out::println);
