@@ -31,3 +31,5 @@ between replicas have a new field.
 ## What was tried against it
 
 A second reader found that [records that compress, and old news of a disk, refused honest work](540-a-keys-share-refused-work-on-disks-with-room.md). By reading, a count falls to nothing as records expire, in both halves of a split too, so a trigger that is held up goes on again.
+
+Another reader checked the line that makes `RecordsFillDisksTest` fail on one refusal for full disks. It only adds a way to fail, and the test passed with it on three nodes.

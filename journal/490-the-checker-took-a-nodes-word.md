@@ -63,3 +63,8 @@ But `CampaignTest` then judged no call for ISOLATED, since all were excused for 
 ## Cost
 
 A campaign on saturated cores can now fail for slowness that it used to excuse. `faults.jsonl` has three more fields, which may be left out.
+
+## What was tried against it
+
+Another reader checked the easings that were undone in `AdmissionSimulationTest`, `SqliteTest`, `TriggerSimulationTest` and `OverloadTest`. Each change only tightens a bound, adds rounds or seeds, or forbids a logged error.
+`ForkOnAClusterTest` and `BigHeapTest` still run with reuse off. The first passed once with it on.
