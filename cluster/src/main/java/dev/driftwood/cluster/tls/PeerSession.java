@@ -1,7 +1,6 @@
 package dev.driftwood.cluster.tls;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
@@ -9,13 +8,14 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** TLS on one connection between nodes. */
-public final class PeerSession extends SslHandler {
+public final class PeerSession extends BoundedSession {
     private final Optional<Revocations> revocations;
 
-    PeerSession(SSLEngine engine, Optional<Revocations> revocations) {
-        super(engine);
+    PeerSession(SSLEngine engine, @Nullable UnfinishedHandshakes handshakes, Optional<Revocations> revocations) {
+        super(engine, handshakes);
         this.revocations = revocations;
     }
 
@@ -29,6 +29,7 @@ public final class PeerSession extends SslHandler {
         if (revocations.isPresent()) {
             revocations.get().admit(connection, shown);
         }
+        trust();
     }
 
     X509Certificate certificate() throws SSLPeerUnverifiedException {

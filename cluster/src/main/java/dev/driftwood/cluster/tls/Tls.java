@@ -24,6 +24,10 @@ public final class Tls {
     private static final String PEER_PROTOCOL = "TLSv1.3";
     private static final String[] CLIENT_PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
 
+    /** Room for two thousand peers that dial at once. */
+    private static final long PEERS_HANDSHAKE_BYTES = 32 << 20;
+
+    private final UnfinishedHandshakes peersHandshakes = new UnfinishedHandshakes(PEERS_HANDSHAKE_BYTES);
     private final SslContext dialling;
     private final SslContext listening;
     private final SslContext serving;
@@ -58,15 +62,15 @@ public final class Tls {
     }
 
     public PeerSession forDialler(ByteBufAllocator allocator) {
-        return new PeerSession(dialling.newEngine(allocator), revocations);
+        return new PeerSession(dialling.newEngine(allocator), null, revocations);
     }
 
     public PeerSession forListener(ByteBufAllocator allocator) {
-        return new PeerSession(listening.newEngine(allocator), revocations);
+        return new PeerSession(listening.newEngine(allocator), peersHandshakes, revocations);
     }
 
-    public SslHandler forClient(ByteBufAllocator allocator) {
-        return serving.newHandler(allocator);
+    public SslHandler forClient(ByteBufAllocator allocator, UnfinishedHandshakes handshakes) {
+        return new BoundedSession(serving.newEngine(allocator), handshakes);
     }
 
     public Instant expiry() {

@@ -71,13 +71,15 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        var _ = context.executor()
+        var timeout = context.executor()
                 .schedule(
                         () -> fail(
                                 context,
                                 new IOException("no handshake in time. Is it paused, or does only one end use TLS?")),
                         TIMEOUT.toNanos(),
                         NANOSECONDS);
+        // The timer would keep all that a closed connection held, and no bound counts those.
+        var _ = peer.whenComplete((_, _) -> timeout.cancel(false));
         if (role == Role.LISTENER) {
             send(
                     context,

@@ -4,6 +4,7 @@ import dev.driftwood.cluster.Borrower;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.tls.Tls;
+import dev.driftwood.cluster.tls.UnfinishedHandshakes;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -46,6 +47,7 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final Optional<Tls> tls;
+    private final UnfinishedHandshakes handshakes;
     private final HttpLimits limits;
     private final Budget slots;
 
@@ -67,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
             InetSocketAddress address, Optional<Tls> tls, HttpLimits limits, Handler handler, BooleanSupplier isStarved)
             throws IOException {
         this.tls = tls;
+        this.handshakes = new UnfinishedHandshakes(limits.memoryBytes());
         this.limits = limits;
         var memory = Budget.forClients("http_connections", limits.memoryBytes(), limits.memoryBytes());
         this.slots = memory.part("http_slots", (long) limits.connections() * HttpLimits.BUDGET_FOR_EACH_CONNECTION);
@@ -152,7 +155,7 @@ public final class HttpServer implements AutoCloseable {
         }
         connections.add(channel);
         var inbox = new Inbox(channel, client);
-        tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc())));
+        tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
         channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
         var connection = new Connection(channel, client, inbox, limits, handler, () -> finishing);
         Thread.ofVirtual().name("http-connection").start(() -> {
