@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A budget for clients has two more rules, because a client decides how long its bytes are held. Strangers together get
  * only a part of it. And when it has no room, it evicts the {@link Borrower}s that make no progress, though never one with
- * a key for the sake of a stranger.
+ * a key for the sake of a stranger. What they held is lent out again at once, but is in memory until they close their leases,
+ * which takes a busy node a while. So it evicts nobody more while that is a large part of it.
  */
 public final class Budget {
     /** Amounts are rounded up to this, which lets an {@code int} count two tebibytes. */
@@ -27,6 +28,9 @@ public final class Budget {
     /** How often a waiter looks for borrowers that have become overdue. */
     private static final Duration EVICTION_INTERVAL = Duration.ofMillis(500);
 
+    /** Evicted borrowers may still hold the capacity divided by this, and one more lease. */
+    private static final int CAPACITY_OVER_LEAVING = 2;
+
     private final String name;
     private final int capacityUnits;
     private final Semaphore freeUnits;
@@ -34,6 +38,9 @@ public final class Budget {
 
     /** The open leases that have a borrower. Null unless this budget is for clients. */
     private final @Nullable Set<Lease> borrowed;
+
+    /** What evicted borrowers have yet to let go of. */
+    private final AtomicInteger leavingUnits = new AtomicInteger();
 
     private @Nullable Budget strangers;
 
@@ -159,7 +166,7 @@ public final class Budget {
 
     /** Evicts the borrower that has wasted the most, in bytes times seconds. Returns false if none is overdue. */
     private boolean evictOneFor(@Nullable Borrower taker) {
-        if (borrowed == null) {
+        if (borrowed == null || leavingUnits.get() > capacityUnits / CAPACITY_OVER_LEAVING) {
             return false;
         }
         boolean sparesKeys = taker != null && taker.isStranger();
@@ -174,8 +181,8 @@ public final class Budget {
             }
         }
         if (worst != null) {
+            worst.takeBack();
             Objects.requireNonNull(worst.borrower).evict();
-            worst.close();
         }
         return worst != null;
     }
@@ -193,6 +200,7 @@ public final class Budget {
         private final AtomicInteger units;
         private final @Nullable Lease ofWhole;
         private final @Nullable Borrower borrower;
+        private int takenBackUnits;
 
         private Lease(int units, @Nullable Lease ofWhole, @Nullable Borrower borrower) {
             this.borrower = borrower;
@@ -212,11 +220,27 @@ public final class Budget {
         @Override
         public void close() {
             if (borrowed != null) {
-                borrowed.remove(this);
+                synchronized (this) {
+                    borrowed.remove(this);
+                    leavingUnits.addAndGet(-takenBackUnits);
+                    takenBackUnits = 0;
+                }
             }
             freeUnits.release(units.getAndSet(0));
             if (ofWhole != null) {
                 ofWhole.close();
+            }
+        }
+
+        /** Frees its units for others, though its borrower holds them until it closes it. */
+        private synchronized void takeBack() {
+            if (borrowed != null && borrowed.remove(this)) {
+                takenBackUnits = units.getAndSet(0);
+                leavingUnits.addAndGet(takenBackUnits);
+                freeUnits.release(takenBackUnits);
+                if (ofWhole != null) {
+                    ofWhole.takeBack();
+                }
             }
         }
     }

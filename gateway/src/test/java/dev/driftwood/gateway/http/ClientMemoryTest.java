@@ -211,6 +211,29 @@ class ClientMemoryTest {
         assertThat(budget.usedBytes()).isEqualTo(chargedToTheOther);
     }
 
+    /** No connection's thread runs here, as on a node whose event loops are busy. */
+    @Test
+    void connectionsThatHaveGivenWayMakeNoMoreRoomWhileTheyStillHoldTheirMemory() {
+        Budget budget = Budget.forClients("held", 2 * MIB, MIB);
+        var holders = new ArrayList<Client>();
+        for (int i = 0; i < 100; i++) {
+            var overdue = new Client(new EmbeddedChannel(), budget, LONG.negated());
+            overdue.beginWait();
+            if (overdue.hold(136 * KIB)) {
+                holders.add(overdue);
+            }
+        }
+
+        assertThat(holders).hasSizeBetween(9, 13);
+
+        holders.forEach(Client::close);
+        assertThat(budget.usedBytes()).isZero();
+        var last = new Client(new EmbeddedChannel(), budget, LONG.negated());
+        last.beginWait();
+        assertThat(last.hold(MIB)).isTrue();
+        assertThat(new Client(new EmbeddedChannel(), budget, LONG).hold(MIB)).isTrue();
+    }
+
     @Test
     void anUploadThatTricklesGivesWay() throws IOException {
         HttpServer server = serve(100, MEMORY, Duration.ofSeconds(1));
