@@ -50,7 +50,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "The form needs a key, and must be sent to the bucket that it names.");
         }
-        var name = ObjectName.of(bucket, withFileName(fields.getOrDefault(KEY, ""), form.fileName()));
+        var name = ObjectName.of(bucket, UploadForm.requireText(KEY, withFileName(fields.getOrDefault(KEY, ""), form.fileName())));
         fields.put(KEY, name.key());
         policy.check(fields);
         caller.requireWrite(name.toString());
@@ -98,6 +98,9 @@ record FormUploads(Storage storage, Authenticator authenticator) {
     private static HttpHeaders headersOf(Map<String, String> fields) throws RequestFailure {
         HttpHeaders headers = new DefaultHttpHeaders();
         for (Map.Entry<String, String> field : fields.entrySet()) {
+            if (isInstruction(field.getKey())) {
+                UploadForm.requireText(field.getKey(), field.getValue());
+            }
             String value = new String(field.getValue().strip().getBytes(UTF_8), ISO_8859_1);
             try {
                 headerFor(field.getKey()).ifPresent(header -> headers.add(header, value));

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
+import java.nio.ByteBuffer;
+import java.nio.charset.CodingErrorAction;
 
 /**
  * A {@code multipart/form-data} body that has been read up to its part named {@code file}. The signature is one of the fields
@@ -38,6 +40,9 @@ final class UploadForm {
     private static final int MAX_BOUNDARY_LENGTH = 70;
     private static final int MAX_TYPE_LENGTH = 1024;
 
+    /** Stands for bytes that are not UTF-8. It is half of a surrogate pair, so no text that a page can send has it alone. */
+    private static final String UNDECODABLE = String.valueOf(Character.MIN_LOW_SURROGATE);
+
     private final InputStream body;
     private final MultipartInput parts;
     private final Map<String, String> fields = new HashMap<>();
@@ -54,7 +59,7 @@ final class UploadForm {
                 .setBufferSize(BUFFER_BYTES)
                 .setMaxPartHeaderSize(MAX_PART_HEAD_BYTES)
                 .get();
-        parts.setHeaderCharset(UTF_8);
+        parts.setHeaderCharset(ISO_8859_1);
         try {
             fileName = readFields();
         } catch (IOException e) {
@@ -117,7 +122,7 @@ final class UploadForm {
                 String given = disposition.get("filename");
                 return given == null ? "" : given;
             }
-            if (fields.put(name, new String(parts.newInputStream().readAllBytes(), UTF_8)) != null) {
+            if (fields.put(name, decode(parts.newInputStream().readAllBytes())) != null) {
                 throw ErrorCode.INVALID_ARGUMENT.because("The field " + name + " may be given only once.");
             }
         }
@@ -138,13 +143,26 @@ final class UploadForm {
     }
 
     private Map<String, String> readDisposition() throws IOException {
-        for (String line : parts.readHeaders().lines().toList()) {
+        for (String line : decode(parts.readHeaders().getBytes(ISO_8859_1)).lines().toList()) {
             String[] header = line.split(":", 2);
             if (header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition")) {
                 return parametersOf(header[1]);
             }
         }
         return Map.of();
+    }
+
+    /** A page may send its own fields in any encoding, and the name of a file that is stored under another. */
+    private static String decode(byte[] bytes) throws IOException {
+        return UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(UNDECODABLE).decode(ByteBuffer.wrap(bytes)).toString();
+    }
+
+    /** For what is stored. Different bytes that are not UTF-8 would all become the same text. */
+    static String requireText(String field, String value) throws RequestFailure {
+        if (!UTF_8.newEncoder().canEncode(value)) {
+            throw ErrorCode.INVALID_ARGUMENT.because("The form's " + field + " is not UTF-8. Give the form accept-charset=UTF-8.");
+        }
+        return value;
     }
 
     private static String boundaryIn(String contentType) throws RequestFailure {

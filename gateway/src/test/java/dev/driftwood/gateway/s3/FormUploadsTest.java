@@ -28,11 +28,16 @@ import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.nio.charset.Charset;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FormUploadsTest {
     private static final Credentials OWNER = new Credentials("token", "owner", "secret");
     private static final String POLICY = Base64.getEncoder().encodeToString("""
-            {"expiration": "1970-01-01T00:10:00Z", "conditions": [{"bucket": "box"}, {"key": "one"}]}
+            {"expiration": "1970-01-01T00:10:00Z", "conditions": [{"bucket": "box"}, ["starts-with", "$key", ""],
+             ["starts-with", "$x-amz-meta-by", ""]]}
             """.getBytes(UTF_8));
 
     private final FormUploads forms = new FormUploads(
@@ -73,18 +78,38 @@ class FormUploadsTest {
         assertThatThrownBy(() -> new UploadForm(form)).hasMessageContaining("Content-Type may have");
     }
 
+    @ParameterizedTest
+    @CsvSource({"${filename}, müller.jpg, me", "müller.jpg, a.jpg, me", "one, a.jpg, Müller"})
+    void namesAndMetadataThatAreNotUtf8AreRefusedAndNotGarbled(String key, String fileName, String by) throws Exception {
+        Request form = form(key, fileName, by, ISO_8859_1);
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("is not UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"one, müller.jpg, ISO-8859-1", "${filename}, müller\uFFFD😀.jpg, UTF-8"})
+    void aFormWhoseKeyIsTextReachesTheStore(String key, String fileName, Charset encoding) throws Exception {
+        Request form = form(key, fileName, "me", encoding);
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessage("put");
+    }
+
     private static Request form(String key, String fileName) throws Exception {
+        return form(key, fileName, "me", UTF_8);
+    }
+
+    private static Request form(String key, String fileName, String by, Charset encoding) throws Exception {
         Mac mac = Mac.getInstance("HmacSHA1");
         mac.init(new SecretKeySpec(OWNER.secretKey().getBytes(UTF_8), "HmacSHA1"));
         String signature = Base64.getEncoder().encodeToString(mac.doFinal(POLICY.getBytes(UTF_8)));
         String part = "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
         String fields =
-                Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature)
+                Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature, "x-amz-meta-by", by)
                         .entrySet()
                         .stream()
                         .map(field -> part.formatted(field.getKey(), field.getValue()))
                         .collect(joining());
-        byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(UTF_8);
+        byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(encoding);
         return new Request(
                 "POST",
                 Target.parse("/box"),
