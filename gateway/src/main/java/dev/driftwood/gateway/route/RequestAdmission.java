@@ -30,10 +30,15 @@ public record RequestAdmission(Budget budget, AdmissionController controller) {
 
     /** Admits a body that will be held in memory, with what is made from it, {@code copies} times over. */
     public Budget.Lease admitBody(Request request, int maxBytes, int copies) throws RequestFailure {
+        return admit(bytesForBody(request, maxBytes, copies));
+    }
+
+    /** What {@link #admitBody} takes. */
+    public static long bytesForBody(Request request, int maxBytes, int copies) throws RequestFailure {
         if (request.length() > maxBytes) {
             throw Request.tooLarge(maxBytes);
         }
         long bytes = request.length() < 0 ? maxBytes : request.length();
-        return admit(bytes * copies + Math.min(bytes, Exchange.BODY_BUFFER_BYTES));
+        return bytes * copies + Math.min(bytes, Exchange.BODY_BUFFER_BYTES);
     }
 }

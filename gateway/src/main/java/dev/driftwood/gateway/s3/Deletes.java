@@ -25,6 +25,13 @@ final class Deletes {
     /** Deletes that are under way at once for one request, so that they can share log entries. */
     static final int CONCURRENCY = 64;
 
+    /** A delete's thread and its proposal, while it waits for its shard. */
+    private static final int WAITING_DELETE_BYTES = 6 << 10;
+
+    /** What is kept of each key of a batch beside its text, which may include an error. */
+    private static final int ITEM_BYTES = 384;
+
+    private static final int SHORTEST_ITEM_BYTES = "<Object/>".length();
     private static final int MAX_BATCH = 1000;
     private static final XmlRequest.Schema BATCH =
             new XmlRequest.Schema("Delete", Set.of("Quiet"), "Object", Set.of("Key", "ETag"), MAX_BATCH);
@@ -35,6 +42,11 @@ final class Deletes {
         this.storage = storage;
     }
 
+    /** The memory that it takes to have so many objects deleted, {@link #CONCURRENCY} at a time. */
+    static long bytesWhileDeleting(long objects) {
+        return Math.min(objects, CONCURRENCY) * WAITING_DELETE_BYTES;
+    }
+
     Response one(ObjectName name, Request request, Caller caller) throws RequestFailure {
         WriteResult.Written written = delete(name, Preconditions.forWrite(request, name, caller), Api.deadline());
         Response response = Response.empty(204);
@@ -42,7 +54,8 @@ final class Deletes {
     }
 
     Response many(String bucket, Request request, Caller caller) throws IOException {
-        try (var _ = XmlRequest.admit(storage.admission(), request)) {
+        long mostItems = request.length() < 0 ? MAX_BATCH : Math.min(MAX_BATCH, request.length() / SHORTEST_ITEM_BYTES);
+        try (var _ = XmlRequest.admit(storage.admission(), request, mostItems * ITEM_BYTES + bytesWhileDeleting(mostItems))) {
             XmlRequest batch = XmlRequest.read(request, BATCH);
             boolean quiet = Listings.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();

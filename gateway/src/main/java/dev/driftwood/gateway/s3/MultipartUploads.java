@@ -113,7 +113,9 @@ final class MultipartUploads {
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
-        staging.abort(name, uploadId(request), caller);
+        try (var _ = storage.admission().admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
+            staging.abort(name, uploadId(request), caller);
+        }
         return Response.empty(204);
     }
 
@@ -123,7 +125,7 @@ final class MultipartUploads {
     }
 
     private List<NamedPart> namedParts(Request request) throws IOException {
-        try (var _ = XmlRequest.admit(storage.admission(), request)) {
+        try (var _ = XmlRequest.admit(storage.admission(), request, 0)) {
             var parts = new ArrayList<NamedPart>();
             for (Map<String, String> item : XmlRequest.read(request, COMPLETION).items()) {
                 int number = partNumber(item.getOrDefault("PartNumber", "").strip());
@@ -140,7 +142,7 @@ final class MultipartUploads {
                     .flatMap(part -> part.elements().values().stream())
                     .mapToLong(String::length)
                     .sum();
-            request.hold((long) PART_MEMORY_BYTES * parts.size() + Character.BYTES * characters);
+            request.hold((long) PART_MEMORY_BYTES * parts.size() + Character.BYTES * characters + Deletes.bytesWhileDeleting(parts.size()));
             return parts;
         }
     }

@@ -14,7 +14,7 @@ import java.util.List;
 /** Lists unfinished multipart uploads and their parts, for clients that resume or clean up. */
 final class UploadListings {
     /** The page that is being gathered, and the page of the store's listing that it comes from. */
-    private static final int PARTS_BYTES = 1 << 20;
+    static final int PARTS_BYTES = 1 << 20;
 
     private static final int UPLOADS_BYTES = 4 << 20;
 

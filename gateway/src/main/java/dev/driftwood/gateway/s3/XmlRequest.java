@@ -46,9 +46,9 @@ record XmlRequest(Map<String, String> fields, List<Map<String, String>> items) {
         }
     }
 
-    /** Hold the lease for as long as the parsed request. */
-    static Budget.Lease admit(RequestAdmission admission, Request request) throws RequestFailure {
-        return admission.admitBody(request, MAX_BYTES, MEMORY_PER_BYTE);
+    /** Hold the lease for as long as the parsed request. It also covers {@code otherBytes}, for the work that is asked for. */
+    static Budget.Lease admit(RequestAdmission admission, Request request, long otherBytes) throws RequestFailure {
+        return admission.admit(RequestAdmission.bytesForBody(request, MAX_BYTES, MEMORY_PER_BYTE) + otherBytes);
     }
 
     static XmlRequest read(Request request, Schema schema) throws IOException {

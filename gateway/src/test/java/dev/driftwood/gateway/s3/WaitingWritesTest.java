@@ -36,11 +36,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.gateway.auth.Permissions;
+import java.util.List;
+import java.util.stream.Stream;
 
-/** What a copy or a completion keeps on the heap while the store writes is charged to its connection. */
+/** What a request keeps on the heap while the store writes is charged, to its connection or to the budget for objects. */
 class WaitingWritesTest {
     private static final int MIB = 1 << 20;
     private static final int LEAST_FOR_A_THOUSAND = 100_000;
+    private static final int LEAST_FOR_WAITING_DELETES = Deletes.CONCURRENCY * 4096;
+    private static final Caller WRITER = new Caller("", false, new Permissions(Grants.ALL, List.of(), false));
     private static final ObjectName TARGET = ObjectName.parse("box/clip");
     private static final String ETAG = "0".repeat(32);
 
@@ -52,6 +58,7 @@ class WaitingWritesTest {
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
+    private volatile long chargedDuringDelete;
 
     @BeforeEach
     void start() throws IOException {
@@ -77,12 +84,8 @@ class WaitingWritesTest {
     @CsvSource({"1000, 1", "0, 1000"})
     void aCompletionIsChargedForItsMetadataAndItsParts(int names, int parts) throws IOException {
         metadataNames = names;
-        String body = IntStream.rangeClosed(1, parts)
-                .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
-                .collect(joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
 
-        assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body))
-                .isEqualTo(200);
+        assertThat(complete(parts)).isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
     }
 
@@ -95,6 +98,34 @@ class WaitingWritesTest {
         assertThat(statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body))
                 .isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(MIB);
+    }
+
+    @Test
+    void aBatchIsChargedForTheDeletesThatItHasUnderWay() throws IOException {
+        String body = "<Delete>" + "<Object><Key>a</Key></Object>".repeat(Deletes.CONCURRENCY) + "</Delete>";
+
+        assertThat(statusOf("POST /box?delete HTTP/1.1", body)).isEqualTo(200);
+        assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
+    }
+
+    @Test
+    void anAbortIsChargedForTheRemovalOfItsParts() throws IOException {
+        assertThat(statusOf("DELETE /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", ""))
+                .isEqualTo(204);
+        assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
+    }
+
+    @Test
+    void aCompletionIsChargedForTheRemovalOfItsParts() throws IOException {
+        assertThat(complete(Deletes.CONCURRENCY)).isEqualTo(200);
+        assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
+    }
+
+    private int complete(int parts) throws IOException {
+        String body = IntStream.rangeClosed(1, parts)
+                .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
+                .collect(joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
+        return statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body);
     }
 
     private int statusOf(String head, String body) throws IOException {
@@ -110,9 +141,11 @@ class WaitingWritesTest {
         Request request = exchange.request();
         var uploads = new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
         exchange.send(
-                request.method().equals("PUT")
-                        ? new Writes(storage).copy(TARGET, request, Caller.NOBODY)
-                        : uploads.complete(TARGET, request, Caller.NOBODY));
+                switch (request.method()) {
+case "PUT" -> new Writes(storage).copy(TARGET, request, Caller.NOBODY);
+case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
+default -> request.target().has("delete") ? new Deletes(storage).many("box", request, WRITER) : uploads.complete(TARGET, request, Caller.NOBODY);
+});
     }
 
     /** Every name has an object, which is fit to be a source, a manifest or a part. */
@@ -126,7 +159,12 @@ class WaitingWritesTest {
                 yield new WriteResult.Written(
                         1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
-            case "write" -> new WriteResult.Written(1, 0, "");
+            case "abortMultipart" -> new WriteResult.Barred();
+case "listAll" -> Stream.of(objectNamed(TARGET));
+case "write" -> {
+chargedDuringDelete = server.heldBytes() + storage.admission().budget().usedBytes();
+yield new WriteResult.Written(1, 0, "");
+}
             default -> throw new UnsupportedOperationException(method.getName());
         };
         return (ObjectStore)
