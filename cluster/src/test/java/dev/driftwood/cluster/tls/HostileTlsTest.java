@@ -33,7 +33,8 @@ class HostileTlsTest {
 
     @BeforeEach
     void issue(@TempDir Path dir) throws IOException {
-        files = new Authority(dir).issue("s0", List.of("localhost"), Instant.now().plusSeconds(3600));
+        files = new Authority(dir)
+                .issue("s0", List.of("localhost"), Instant.now().plusSeconds(3600));
         tls = new Tls("s0", files, Optional.empty());
     }
 
@@ -111,9 +112,8 @@ class HostileTlsTest {
     }
 
     private static void assertStalledHandshakesGiveWay(Supplier<SslHandler> port, SslHandler honest) {
-        List<EmbeddedChannel> stalled = Stream.generate(() -> stall(port.get()))
-                .limit(100)
-                .toList();
+        List<EmbeddedChannel> stalled =
+                Stream.generate(() -> stall(port.get())).limit(100).toList();
 
         assertThat(stalled.stream().filter(EmbeddedChannel::isOpen).count() * RECORD_BYTES)
                 .isBetween(1L, 1L << 20);

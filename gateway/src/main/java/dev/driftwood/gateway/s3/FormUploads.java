@@ -50,7 +50,8 @@ record FormUploads(Storage storage, Authenticator authenticator) {
             throw ErrorCode.INVALID_ARGUMENT.because(
                     "The form needs a key, and must be sent to the bucket that it names.");
         }
-        var name = ObjectName.of(bucket, UploadForm.requireText(KEY, withFileName(fields.getOrDefault(KEY, ""), form.fileName())));
+        var name = ObjectName.of(
+                bucket, UploadForm.requireText(KEY, withFileName(fields.getOrDefault(KEY, ""), form.fileName())));
         fields.put(KEY, name.key());
         policy.check(fields);
         caller.requireWrite(name.toString());

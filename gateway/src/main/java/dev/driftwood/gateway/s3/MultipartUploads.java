@@ -113,7 +113,8 @@ final class MultipartUploads {
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
-        try (var _ = storage.admission().admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
+        try (var _ =
+                storage.admission().admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
             staging.abort(name, uploadId(request), caller);
         }
         return Response.empty(204);
@@ -142,7 +143,9 @@ final class MultipartUploads {
                     .flatMap(part -> part.elements().values().stream())
                     .mapToLong(String::length)
                     .sum();
-            request.hold((long) PART_MEMORY_BYTES * parts.size() + Character.BYTES * characters + Deletes.bytesWhileDeleting(parts.size()));
+            request.hold((long) PART_MEMORY_BYTES * parts.size()
+                    + Character.BYTES * characters
+                    + Deletes.bytesWhileDeleting(parts.size()));
             return parts;
         }
     }

@@ -11,14 +11,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CodingErrorAction;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
-import java.nio.ByteBuffer;
-import java.nio.charset.CodingErrorAction;
 
 /**
  * A {@code multipart/form-data} body that has been read up to its part named {@code file}. The signature is one of the fields
@@ -143,7 +143,8 @@ final class UploadForm {
     }
 
     private Map<String, String> readDisposition() throws IOException {
-        for (String line : decode(parts.readHeaders().getBytes(ISO_8859_1)).lines().toList()) {
+        for (String line :
+                decode(parts.readHeaders().getBytes(ISO_8859_1)).lines().toList()) {
             String[] header = line.split(":", 2);
             if (header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition")) {
                 return parametersOf(header[1]);
@@ -154,13 +155,18 @@ final class UploadForm {
 
     /** A page may send its own fields in any encoding, and the name of a file that is stored under another. */
     private static String decode(byte[] bytes) throws IOException {
-        return UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(UNDECODABLE).decode(ByteBuffer.wrap(bytes)).toString();
+        return UTF_8.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .replaceWith(UNDECODABLE)
+                .decode(ByteBuffer.wrap(bytes))
+                .toString();
     }
 
     /** For what is stored. Different bytes that are not UTF-8 would all become the same text. */
     static String requireText(String field, String value) throws RequestFailure {
         if (!UTF_8.newEncoder().canEncode(value)) {
-            throw ErrorCode.INVALID_ARGUMENT.because("The form's " + field + " is not UTF-8. Give the form accept-charset=UTF-8.");
+            throw ErrorCode.INVALID_ARGUMENT.because(
+                    "The form's " + field + " is not UTF-8. Give the form accept-charset=UTF-8.");
         }
         return value;
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,8 +30,6 @@ import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.nio.charset.Charset;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -80,7 +80,8 @@ class FormUploadsTest {
 
     @ParameterizedTest
     @CsvSource({"${filename}, müller.jpg, me", "müller.jpg, a.jpg, me", "one, a.jpg, Müller"})
-    void namesAndMetadataThatAreNotUtf8AreRefusedAndNotGarbled(String key, String fileName, String by) throws Exception {
+    void namesAndMetadataThatAreNotUtf8AreRefusedAndNotGarbled(String key, String fileName, String by)
+            throws Exception {
         Request form = form(key, fileName, by, ISO_8859_1);
 
         assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("is not UTF-8");
@@ -103,12 +104,21 @@ class FormUploadsTest {
         mac.init(new SecretKeySpec(OWNER.secretKey().getBytes(UTF_8), "HmacSHA1"));
         String signature = Base64.getEncoder().encodeToString(mac.doFinal(POLICY.getBytes(UTF_8)));
         String part = "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
-        String fields =
-                Map.of("key", key, "AWSAccessKeyId", "owner", "policy", POLICY, "signature", signature, "x-amz-meta-by", by)
-                        .entrySet()
-                        .stream()
-                        .map(field -> part.formatted(field.getKey(), field.getValue()))
-                        .collect(joining());
+        String fields = Map.of(
+                        "key",
+                        key,
+                        "AWSAccessKeyId",
+                        "owner",
+                        "policy",
+                        POLICY,
+                        "signature",
+                        signature,
+                        "x-amz-meta-by",
+                        by)
+                .entrySet()
+                .stream()
+                .map(field -> part.formatted(field.getKey(), field.getValue()))
+                .collect(joining());
         byte[] body = (fields + part.formatted("file; filename=" + fileName, "x") + "--b--\r\n").getBytes(encoding);
         return new Request(
                 "POST",

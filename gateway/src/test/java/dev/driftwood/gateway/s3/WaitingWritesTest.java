@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.auth.Permissions;
 import dev.driftwood.gateway.http.Exchange;
 import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.Bucket;
 import dev.driftwood.store.object.Metadata;
@@ -28,18 +30,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import dev.driftwood.invocation.function.Grants;
-import dev.driftwood.gateway.auth.Permissions;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** What a request keeps on the heap while the store writes is charged, to its connection or to the budget for objects. */
 class WaitingWritesTest {
@@ -142,10 +142,13 @@ class WaitingWritesTest {
         var uploads = new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
         exchange.send(
                 switch (request.method()) {
-case "PUT" -> new Writes(storage).copy(TARGET, request, Caller.NOBODY);
-case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
-default -> request.target().has("delete") ? new Deletes(storage).many("box", request, WRITER) : uploads.complete(TARGET, request, Caller.NOBODY);
-});
+                    case "PUT" -> new Writes(storage).copy(TARGET, request, Caller.NOBODY);
+                    case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
+                    default ->
+                        request.target().has("delete")
+                                ? new Deletes(storage).many("box", request, WRITER)
+                                : uploads.complete(TARGET, request, Caller.NOBODY);
+                });
     }
 
     /** Every name has an object, which is fit to be a source, a manifest or a part. */
@@ -160,11 +163,12 @@ default -> request.target().has("delete") ? new Deletes(storage).many("box", req
                         1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
             case "abortMultipart" -> new WriteResult.Barred();
-case "listAll" -> Stream.of(objectNamed(TARGET));
-case "write" -> {
-chargedDuringDelete = server.heldBytes() + storage.admission().budget().usedBytes();
-yield new WriteResult.Written(1, 0, "");
-}
+            case "listAll" -> Stream.of(objectNamed(TARGET));
+            case "write" -> {
+                chargedDuringDelete =
+                        server.heldBytes() + storage.admission().budget().usedBytes();
+                yield new WriteResult.Written(1, 0, "");
+            }
             default -> throw new UnsupportedOperationException(method.getName());
         };
         return (ObjectStore)
