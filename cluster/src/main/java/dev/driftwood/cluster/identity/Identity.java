@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ public final class Identity {
     private static final Logger log = LoggerFactory.getLogger(Identity.class);
     private static final int FORMAT = FormatVersion.current().number();
     private static final String RETIRED = "retired";
+    private static final String RETIRED_SEAL = "identity.retired";
 
     private final NodeId id;
     private final Path stateDir;
@@ -60,7 +62,7 @@ public final class Identity {
         try (var listing = Files.list(members)) {
             for (Path entry : listing.sorted().toList()) {
                 String label = entry.getFileName().toString();
-                Optional<NodeId> found = NodeId.isId(label) ? readFrom(entry) : Optional.empty();
+                Optional<NodeId> found = NodeId.isId(label) ? idIn(sealIn(entry)) : Optional.empty();
                 if (found.isPresent() && label.equals(found.get().toString())) {
                     sealed.add(new Identity(found.get(), entry, false));
                 } else if (found.isEmpty() && NodeId.isId(label)) {
@@ -123,6 +125,21 @@ public final class Identity {
         }
     }
 
+    /** Those of them that these members left. */
+    public List<Path> foldersLeftBy(Collection<NodeId> members) throws IOException {
+        var found = new ArrayList<Path>();
+        for (Path folder : retiredFolders()) {
+            try {
+                if (idIn(new SealedFile(folder.resolve(RETIRED_SEAL), FORMAT)).filter(members::contains).isPresent()) {
+                    found.add(folder);
+                }
+            } catch (IOException e) {
+                log.warn("It is not known who left {}: {}", folder, e.getMessage());
+            }
+        }
+        return found;
+    }
+
     /**
      * Gives this identity up for good. The node then closes everything and joins again as a new member with the same
      * name. Any thread may call this, more than once, and it does not wait for the closing.
@@ -133,7 +150,7 @@ public final class Identity {
         }
         log.warn("{} retires, and will join again as a new member: {}", id, reason);
         try {
-            Files.move(sealIn(stateDir).path(), stateDir.resolve("identity.retired"));
+            Files.move(sealIn(stateDir).path(), stateDir.resolve(RETIRED_SEAL));
             SealedFile.syncFolder(stateDir);
         } catch (IOException e) {
             throw Fatal.stop("cannot retire " + id, e);
@@ -146,8 +163,8 @@ public final class Identity {
         var _ = retired.thenRun(action);
     }
 
-    private static Optional<NodeId> readFrom(Path stateDir) throws IOException {
-        return sealIn(stateDir).read().map(bytes -> NodeId.parse(new String(bytes, UTF_8)));
+    private static Optional<NodeId> idIn(SealedFile seal) throws IOException {
+        return seal.read().map(bytes -> NodeId.parse(new String(bytes, UTF_8)));
     }
 
     private static SealedFile sealIn(Path stateDir) {

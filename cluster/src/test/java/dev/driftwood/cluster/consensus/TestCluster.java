@@ -41,6 +41,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ final class TestCluster implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final List<Split> splits = new ArrayList<>();
     private final List<Group> bystanders = new ArrayList<>();
+    private final List<Member> retired = new ArrayList<>();
     private final Path folder;
     private final Function<Transport, BatchingPolicy> batching;
     private int started;
@@ -104,6 +106,17 @@ final class TestCluster implements AutoCloseable {
     void forget(Node node) {
         node.stop();
         nodes.remove(node);
+        publish();
+    }
+
+    /** Stops them all, and starts each as a new member. The map keeps the old ones as lost. */
+    void retire(Node... old) throws IOException {
+        Arrays.stream(old).forEach(Node::stop);
+        for (Node node : old) {
+            retired.add(new Member(node.id(), Role.STORAGE, "rack-" + node.name, node.address).withLost(true));
+            node.life().identity.retire("a test says so");
+            node.start();
+        }
         publish();
     }
 
@@ -204,7 +217,7 @@ final class TestCluster implements AutoCloseable {
         List<Member> members = nodes.stream()
                 .map(node -> new Member(node.id(), Role.STORAGE, "rack-" + node.name, node.address)
                         .withLost(node.isDeclaredLost))
-                .toList();
+                .collect(Collectors.toCollection(() -> new ArrayList<>(retired)));
         var shards = new ArrayList<>(List.of(new Shard(SHARD, Long.MIN_VALUE)));
         var groups = new ArrayList<>(List.of(plan));
         for (Split split : splits) {

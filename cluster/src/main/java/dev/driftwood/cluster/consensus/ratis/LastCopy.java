@@ -21,7 +21,7 @@ public final class LastCopy {
     public static boolean applyWholeLog(Raft raft, Deadline deadline) throws CallFailed {
         LogPosition end = raft.end();
         raft.forgetLeadersHistories();
-        raft.hear(new NodeId("operator", 0), raft.term() + 1, end);
+        raft.hear(new NodeId("operator", 0), Math.max(raft.term(), end.term()) + 1, end);
         return raft.awaitApplied(end.index(), deadline)
                 && raft.shutOutPeersIf(() -> raft.end().equals(end));
     }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.wire.Applied;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,8 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
 
 /**
  * Ratis's files for one group. Change them only while no server has them open.
@@ -35,6 +42,37 @@ public record LogFolder(GroupId group, Path root) {
         if (Files.isDirectory(current())) {
             SealedFile.syncFolder(current());
         }
+    }
+
+    /** Gives a log that has no entries those of another. */
+    public void copyEntriesOf(LogFolder other) throws IOException {
+        for (Path segment : other.segments()) {
+            Files.copy(segment, current().resolve(segment.getFileName()));
+        }
+        syncSegments();
+        syncNames();
+    }
+
+    /** The last entry that follows on from a state, or else the state's own. */
+    public LogPosition endAfter(Applied state) throws IOException {
+        var terms = new HashMap<Long, Long>();
+        for (Path file : segments()) {
+            LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+            if (segment != null) {
+                LogSegment.readSegmentFile(
+                        file.toFile(),
+                        segment.getStartEnd(),
+                        SizeInBytes.valueOf(RatisSettings.LARGEST_ENTRY_BYTES),
+                        CorruptionPolicy.WARN_AND_RETURN,
+                        null,
+                        entry -> terms.put(entry.getIndex(), entry.getTerm()));
+            }
+        }
+        long last = state.getIndex();
+        while (terms.containsKey(last + 1)) {
+            last++;
+        }
+        return new LogPosition(terms.getOrDefault(last, state.getTerm()), last);
     }
 
     public boolean isFormatted() {

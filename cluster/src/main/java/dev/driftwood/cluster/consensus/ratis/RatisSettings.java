@@ -31,7 +31,7 @@ final class RatisSettings {
     /** Ratis remembers replies for clients that retry. Ours never do. */
     private static final Duration REPLY_MEMORY = Duration.ofSeconds(2);
 
-    private static final int LARGEST_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES + (32 << 10);
+    static final int LARGEST_ENTRY_BYTES = Groups.MAX_COMMAND_BYTES + (32 << 10);
     private static final int SEGMENT_BYTES = 1 << 20;
 
     /** Each group writes this many zeros for every new term, and a slow disk must still get through its elections. */

@@ -32,6 +32,10 @@ record Birth(ReplicaHost host, Replicas replicas, LocalReplica parent, Split spl
 
     void run() throws IOException, NotApplied {
         if (!split.founders().names(host.self())) {
+            // Only a revival from a retired copy lets a stranger lead a frozen shard.
+            if (parent.isLeader() && new RetiredCopies(host, replicas).keepSeed(parent, split)) {
+                propose(Lineage.end(split.child()));
+            }
             return;
         }
         if (parent.isLeader() && replicas.get(split.child()).isEmpty()) {

@@ -36,6 +36,10 @@ record ReplicaFolder(GroupId group, Path path) {
     private static final int FORMAT = 1;
     private static final String DAMAGED = "damaged";
 
+    static ReplicaFolder in(Path stateDir, GroupId group) {
+        return new ReplicaFolder(group, stateDir.resolve("groups").resolve(Integer.toString(group.value())));
+    }
+
     /** The folders of every group that the member with this state folder has had a replica of. */
     static List<ReplicaFolder> allIn(Path stateDir) throws IOException {
         Path groups = stateDir.resolve("groups");
@@ -127,6 +131,18 @@ record ReplicaFolder(GroupId group, Path path) {
         Files.move(state(), arrived());
         SealedFile.syncFolder(path);
         settle();
+    }
+
+    /** Replaces the entries and the state of a closed replica with another's. The term and the vote stay this member's. */
+    void adoptCopyOf(ReplicaFolder other) throws IOException {
+        prepare();
+        if (Files.deleteIfExists(pastFile().path())) {
+            SealedFile.syncFolder(path);
+        }
+        FileTree.link(other.state(), incoming());
+        SealedFile.syncFolder(incoming());
+        adoptIncoming();
+        log().copyEntriesOf(other.log());
     }
 
     /** The replica must be closed. */

@@ -26,7 +26,6 @@ import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,7 +54,6 @@ public final class Replicas implements AutoCloseable {
     private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofSeconds(1);
 
     private final ReplicaHost host;
-    private final Path root;
     private final Map<GroupId, LocalReplica> running;
     private final Consumer<Replica> onApplied;
 
@@ -71,7 +69,7 @@ public final class Replicas implements AutoCloseable {
     public Replicas(ReplicaHost host, Map<GroupId, LocalReplica> running, Consumer<Replica> onApplied)
             throws IOException {
         this.host = host;
-        this.root = Files.createDirectories(host.identity().stateDir().resolve("groups"));
+        Files.createDirectories(host.identity().stateDir().resolve("groups"));
         SealedFile.syncFolder(host.identity().stateDir());
         this.running = running;
         this.onApplied = onApplied;
@@ -262,6 +260,27 @@ public final class Replicas implements AutoCloseable {
         onApplied.accept(open(replica.folder()));
     }
 
+    /** The same with a copy of what a retired member left. Until it is done this member is no voter, so it can be done again. */
+    synchronized void reviveFrom(ReplicaFolder retired, Era present, Deadline deadline)
+            throws IOException, NotApplied, CallFailed {
+        if (closed) {
+            throw new NotApplied("this node is closing");
+        }
+        log.warn("Taking {} from {}", retired.group(), retired.path());
+        LocalReplica newcomer = running.get(retired.group());
+        if (newcomer != null) {
+            newcomer.raft().shutOutPeersIf(() -> true);
+            close(newcomer);
+        }
+        ReplicaFolder folder = folder(retired.group());
+        folder.adoptCopyOf(retired);
+        LocalReplica copy = open(folder);
+        if (copy.isDamaged()) {
+            throw new NotApplied(retired.path() + " is damaged. Move it away, and ask again");
+        }
+        revive(copy, present, deadline);
+    }
+
     /**
      * Deletes a replica that {@code proof}, a committed state of its group, does not name. A log that goes beyond the
      * proof is kept, since the member may have been asked back.
@@ -370,6 +389,6 @@ public final class Replicas implements AutoCloseable {
     }
 
     private ReplicaFolder folder(GroupId group) {
-        return new ReplicaFolder(group, root.resolve(Integer.toString(group.value())));
+        return ReplicaFolder.in(host.identity().stateDir(), group);
     }
 }

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -16,6 +18,7 @@ import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
@@ -23,6 +26,7 @@ import dev.driftwood.cluster.transport.Rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -42,16 +46,19 @@ import java.util.stream.Stream;
  * <p>Why it does no further harm. A group is revived only if both the map and the survivor's own log say that it has no
  * majority left, and only by the first of its survivors. That one keeps its whole log, since any of it may have been
  * committed, and carries on in a new {@link Era}. Any other replica is then so far behind
- * that it is sent the whole state, and is no longer heard by anyone who knows of the new era.
+ * that it is sent the whole state, and is no longer heard by anyone who knows of the new era. A group that has no
+ * survivor at all carries on from the newest of the {@link RetiredCopies}.
  */
 public record Revival(ReplicaHost host, Replicas replicas) {
     private static final Rpc<Revive, Revived> RPC =
             Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
     private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration SEARCH_INTERVAL = Duration.ofMillis(500);
 
     public void serve() {
         host.transport().serve(RPC, (request, caller) -> reviveHere(request, caller.deadline()));
+        retiredCopies().serve();
     }
 
     /** See {@link dev.driftwood.cluster.consensus.Groups#revive}. */
@@ -71,11 +78,43 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             survivors.removeAll(answers.keySet());
             throw new NotApplied("the last copies on " + survivors + " are not ready. See their logs, and ask again");
         }
-        return answers.values().stream()
+        return Stream.concat(answers.values().stream(), reviveFromRetired(gone, request, deadline).stream())
                 .flatMap(answer -> answer.getGroupsList().stream())
+                .distinct()
                 .sorted()
                 .map(GroupId::of)
                 .toList();
+    }
+
+    /** It takes several rounds if nodes must join first, or if a revived shard tells the map of another. */
+    private List<Revived> reviveFromRetired(Set<NodeId> gone, Revive request, Deadline deadline) throws NotApplied {
+        var answers = new ArrayList<Revived>();
+        while (true) {
+            ClusterMap map = host.maps().current();
+            RetiredCopies.Search search = retiredCopies().search(map, gone, deadline);
+            boolean knowsEveryShard = answers.stream()
+                    .flatMap(answer -> answer.getChildrenList().stream())
+                    .allMatch(child -> map.group(GroupId.of(child)).isPresent());
+            if (search.newest().isEmpty() && knowsEveryShard) {
+                if (!search.awaited().isEmpty()) {
+                    throw new NotApplied(search.awaited() + " may have newer copies. Ask again when they answer, or are lost");
+                }
+                return answers;
+            }
+            Map<Address, Revive.Builder> orders = search.ordersLike(request, map);
+            Map<Address, Revived> done = Poll.<Address, Revived>of(
+                            orders.keySet(),
+                            node -> host.transport().call(node, RPC, requireNonNull(orders.get(node)).build(), deadline))
+                    .await(_ -> false, deadline);
+            answers.addAll(done.values());
+            if (done.size() < orders.size() || !deadline.pause(SEARCH_INTERVAL)) {
+                throw new NotApplied("the copies that retired nodes left are not all taken up yet. Ask again");
+            }
+        }
+    }
+
+    private RetiredCopies retiredCopies() {
+        return new RetiredCopies(host, replicas);
     }
 
     /** A node that has come back on an empty disk is another member with the same name, and answers only as itself. */
@@ -118,9 +157,14 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         }
         Era present = Era.awaitNew(InstantSource.system(), deadline);
         var revived = new HashSet<GroupId>();
+        for (int group : request.getFromRetiredList()) {
+            if (retiredCopies().revive(GroupId.of(group), present, deadline)) {
+                revived.add(GroupId.of(group));
+            }
+        }
         // An empty replica may be a child's, whose keys are all in its parent here. So those come last.
         while (reviveEach(replica -> !isEmpty(replica), gone, revived, present, deadline)
-                || !finishSplits(gone, revived)) {
+                || !finishSplits(gone, request.getUnclaimedList(), revived)) {
             if (!deadline.pause(POLL)) {
                 throw new NotApplied("a revived shard has yet to finish a split");
             }
@@ -128,6 +172,11 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         reviveEach(Revival::isEmpty, gone, revived, present, deadline);
         return Revived.newBuilder()
                 .addAllGroups(revived.stream().map(GroupId::value).toList())
+                .addAllChildren(revived.stream()
+                        .flatMap(group -> replicas.get(group).stream())
+                        .flatMap(parent -> parent.splits().stream())
+                        .map(split -> split.child().value())
+                        .toList())
                 .build();
     }
 
@@ -149,7 +198,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
      * Takes the next step of each split that a last copy was in the middle of, or had missed. Returns whether none is
      * left. A child that lives on by itself must not be born again, so for that one the parent only lets go of the keys.
      */
-    private boolean finishSplits(Set<NodeId> gone, Set<GroupId> revived) {
+    private boolean finishSplits(Set<NodeId> gone, List<Integer> unclaimed, Set<GroupId> revived) {
         boolean finished = true;
         for (LocalReplica parent : replicas.all()) {
             Optional<ShardId> pending = parent.lineage().pending().map(Split::child);
@@ -162,7 +211,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             finished = false;
             ShardId child = pending.orElseGet(() -> missed.orElseThrow().child());
             boolean isBornHere =
-                    (inherits(child, gone) || host.maps().current().group(child).isEmpty())
+                    (inherits(child, gone) || unclaimed.contains(child.value()) || host.maps().current().group(child).isEmpty())
                             && (pending.isPresent()
                                     || replicas.get(child).map(Revival::isEmpty).orElse(true));
             Batch.Builder steps = Batch.newBuilder();

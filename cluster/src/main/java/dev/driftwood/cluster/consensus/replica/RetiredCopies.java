@@ -1,0 +1,228 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.SealedFile;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Split;
+import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
+import dev.driftwood.cluster.consensus.state.Damaged;
+import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.wire.Copies;
+import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.Revive;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Poll;
+import dev.driftwood.cluster.transport.Rpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the replicas that retired members have left on their disks, for a {@link Revival} of groups that have no voter left.
+ *
+ * <p>Why that is safe. Such a copy may be of any age, like any survivor, and the operator has accepted that. Its member's
+ * promises do not bind, since it is another member that carries on, and in a new era. A copy counts only if the map names
+ * its member as a voter, so none is from another cluster. And none counts while any node that answers is a voter by its own log.
+ */
+record RetiredCopies(ReplicaHost host, Replicas replicas) {
+    private static final Logger log = LoggerFactory.getLogger(RetiredCopies.class);
+    private static final Rpc<Revive, Copies> RPC =
+            Rpc.of("group.retired-copies", Lane.CONTROL, Revive.parser(), Copies.parser());
+    private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(8);
+
+    /** A revival does not always raise the term above those that it has lost. */
+    private static final Comparator<LogPosition> BY_AGE = Comparator.<LogPosition>comparingInt(
+                    end -> Era.of(end.index()).number())
+            .thenComparing(Comparator.naturalOrder());
+
+    /** @param holder is called at its address, since it cannot join while the map's group is down */
+    record Found(GroupId group, NodeId holder, Address address, LogPosition end) {}
+
+    /**
+     * @param unclaimed groups of which no node has anything
+     * @param awaited silent nodes without whose answers some copies are not used
+     */
+    record Search(List<Found> newest, List<GroupId> unclaimed, Set<NodeId> awaited) {
+        /** A node can take a shard only once it has joined, for which the map's group must come first. */
+        Map<Address, Revive.Builder> ordersLike(Revive request, ClusterMap map) {
+            var orders = new HashMap<Address, Revive.Builder>();
+            for (Found copy : newest) {
+                if (copy.group().equals(GroupId.MAP) || map.member(copy.holder()).isPresent()) {
+                    orders.computeIfAbsent(copy.address(), _ -> request.toBuilder())
+                            .addFromRetired(copy.group().value());
+                }
+            }
+            orders.values().forEach(order -> unclaimed.forEach(group -> order.addUnclaimed(group.value())));
+            return orders;
+        }
+    }
+
+    private record Copy(ReplicaFolder folder, LogPosition end) {}
+
+    void serve() {
+        host.transport().serve(RPC, (request, _) -> describe(request));
+    }
+
+    /** Looks for the newest copy of each group whose voters are all gone. */
+    Search search(ClusterMap map, Set<NodeId> gone, Deadline deadline) {
+        List<Group> groups = map.groups().stream()
+                .filter(group -> gone.containsAll(group.voters()))
+                .toList();
+        var search = new Search(new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+        if (groups.isEmpty()) {
+            return search;
+        }
+        Map<Address, Copies> answers = ask(map, groups, deadline.atMost(SEARCH_TIMEOUT));
+        for (Group group : groups) {
+            if (answers.values().stream().anyMatch(answer -> answer.getVotesInList().contains(group.id().value()))) {
+                continue;
+            }
+            Optional<Found> newest = answers.entrySet().stream()
+                    .flatMap(answer -> copiesOf(group.id(), answer.getKey(), answer.getValue()))
+                    .max(Comparator.comparing(Found::end, BY_AGE).thenComparing(Found::holder));
+            List<NodeId> silent = mayHaveCarriedOn(group, map, gone)
+                    .filter(node -> answers.values().stream().noneMatch(answer -> answer.getNode().equals(node.toString())))
+                    .toList();
+            if (newest.isEmpty()) {
+                search.unclaimed().add(group.id());
+            } else if (silent.isEmpty()) {
+                search.newest().add(newest.get());
+            } else {
+                search.awaited().addAll(silent);
+            }
+        }
+        return search;
+    }
+
+    /** Revives the group from the newest copy on this disk, unless that has been done. */
+    boolean revive(GroupId group, Era present, Deadline deadline) throws IOException, NotApplied, CallFailed {
+        synchronized (replicas) {
+            if (votesIn(group)) {
+                return false;
+            }
+            Copy copy = find(group).orElseThrow(() -> new NotApplied("there is no retired copy of " + group));
+            replicas.reviveFrom(copy.folder(), present, deadline);
+            return true;
+        }
+    }
+
+    /** Gives a founder that has retired from this disk the child that it may not have seeded. Returns false if there is none. */
+    boolean keepSeed(LocalReplica parent, Split split) throws IOException, NotApplied {
+        synchronized (replicas) {
+            List<Path> founders = host.identity().foldersLeftBy(split.founders().voters());
+            if (founders.isEmpty()) {
+                return false;
+            }
+            var child = ReplicaFolder.in(founders.getFirst(), split.child());
+            if (endOf(child).index() >= 0) {
+                return true;
+            }
+            Files.createDirectories(child.path());
+            SealedFile.syncFolder(child.path().resolveSibling(""));
+            if (parent.state().seed(split.child(), child.incoming(), host.machines()).isEmpty()) {
+                return false;
+            }
+            child.adoptIncoming();
+            return true;
+        }
+    }
+
+    private Map<Address, Copies> ask(ClusterMap map, List<Group> groups, Deadline deadline) {
+        Revive.Builder builder = Revive.newBuilder();
+        groups.forEach(group -> builder.addFromRetired(group.id().value()));
+        Revive request = builder.build();
+        Set<Address> addresses = map.members().stream().map(Member::address).collect(Collectors.toSet());
+        return Poll.<Address, Copies>of(addresses, address -> host.transport().call(address, RPC, request, deadline))
+                .await(_ -> false, deadline);
+    }
+
+    /**
+     * A newcomer may have become a voter, and a voter's successor may have revived the group already. An operator who names the
+     * voter need not mean its successor, so that is waited for until the map declares it lost, if the map can.
+     */
+    private static Stream<NodeId> mayHaveCarriedOn(Group group, ClusterMap map, Set<NodeId> gone) {
+        Stream<NodeId> successors = group.voters().stream()
+                .flatMap(voter -> map.memberNamed(voter.name()).stream())
+                .filter(member -> !member.lost() && !group.voters().contains(member.id()))
+                .map(Member::id)
+                .filter(node -> !group.id().equals(GroupId.MAP) || !gone.contains(node));
+        return Stream.concat(successors, group.hosts().stream().filter(node -> !gone.contains(node)));
+    }
+
+    private static Stream<Found> copiesOf(GroupId group, Address address, Copies answer) {
+        return answer.getRetiredList().stream()
+                .filter(copy -> copy.getGroup() == group.value())
+                .map(copy -> new Found(group, NodeId.parse(answer.getNode()), address, LogPosition.endOf(copy)));
+    }
+
+    private Copies describe(Revive request) throws IOException, CallFailed {
+        if (!host.witnesses().isCleared() && host.witnesses().needsWitnesses()) {
+            throw new CallFailed.Refused("this disk has not been cleared");
+        }
+        Copies.Builder copies = Copies.newBuilder().setNode(host.self().toString());
+        for (int group : request.getFromRetiredList()) {
+            // A revival that is under way has the replica closed.
+            synchronized (replicas) {
+            if (votesIn(GroupId.of(group))) {
+                copies.addVotesIn(group);
+            } else {
+                find(GroupId.of(group))
+                        .ifPresent(copy -> copies.addRetired(Progress.newBuilder()
+                                .setGroup(group)
+                                .setLastTerm(copy.end().term())
+                                .setLastIndex(copy.end().index())));
+            }
+            }
+        }
+        return copies.build();
+    }
+
+    private boolean votesIn(GroupId group) {
+        return replicas.get(group).stream().flatMap(replica -> replica.raft().electorates().stream()).anyMatch(voters -> voters.contains(host.self()));
+    }
+
+    private Optional<Copy> find(GroupId group) throws IOException {
+        List<NodeId> voters = host.maps().current().group(group).map(Group::voters).orElse(List.of());
+        var copies = new ArrayList<Copy>();
+        for (Path retired : host.identity().foldersLeftBy(voters)) {
+            var folder = ReplicaFolder.in(retired, group);
+            copies.add(new Copy(folder, endOf(folder)));
+        }
+        return copies.stream().filter(copy -> copy.end().index() >= 0).max(Comparator.comparing(Copy::end, BY_AGE));
+    }
+
+    private LogPosition endOf(ReplicaFolder folder) throws IOException {
+        folder.settle();
+        if (!folder.hasState()) {
+            return LogPosition.NONE;
+        }
+        try (var state = new State(folder.group(), folder.state(), host.memory())) {
+            return folder.log().endAfter(state.applied());
+        } catch (Damaged e) {
+            log.warn("{} is of no use for a revival: {}", folder.path(), e.getMessage());
+            return LogPosition.NONE;
+        }
+    }
+}
