@@ -16,7 +16,11 @@ Asking both of a shard's peers after each reboot would have needed no witnesses 
 
 ## Test
 
-`RebootsTest.aWriteThatNoThirdNodeHasHeardOfIsNotConfirmed` fails if the wait is taken out. The simulator restores copies of any age, with and without a reboot. It fails at seed 52 if a promise counts early, and passed 11,000 schedules as it is. It no longer notices if a witness lets an old copy count past its evidence, since such a copy has now forgotten nothing that counted, so that sabotage is gone, and only `WitnessProtocolTest` holds the rule. Campaigns restore such copies too, but none was run for this entry. The first two reproductions can no longer save their write, because they do it on an island of two in the last seconds of a lease: one gets 504, and the other confirms none. `aCopyFromJustBeforeAWriteNeverServes` has that history with a third node up.
+`RebootsTest.aWriteThatNoThirdNodeHasHeardOfIsNotConfirmed` fails if the wait is taken out. The simulator restores copies of any age, with and without a reboot. It fails at seed 52 if a promise counts early, and passed 11,000 schedules as it is. It no longer notices if a witness lets an old copy count past its evidence, since such a copy has now forgotten nothing that counted, so that sabotage is gone, and only `WitnessProtocolTest` holds the rule. Campaigns restore such copies too, but none was run for this entry. The first two reproductions can no longer save their write, because they do it on an island of two in the last seconds of a lease: one gets 504, and the other confirms none.
+
+That is the fix at work, and no way round the case. The first kills the third holder and the fourth node, and then writes with the two that are left, so that no witness hears of the write. Now each of the two needs a round that reaches two witnesses, and
+has one. So the write is never confirmed, and there is nothing to lose. `aWriteThatNoThirdNodeHasHeardOfIsNotConfirmed` covers that step. `RebootsTest.aCopyFromJustBeforeAWriteNeverServes` covers the rest, with and without a reboot: a third node is up,
+the write is saved, and the copy from just before it never serves.
 
 ## Cost
 

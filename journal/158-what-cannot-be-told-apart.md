@@ -17,6 +17,7 @@ An image is of the whole file system, and keeps every inode and time. A cut may 
 | **The lost peer.** The same with more nodes, which stop and return with C, and the map then declares A and D lost | The same, and the cut lasts until the map declares A and D lost |
 | **The snapshot.** In a cluster of three, B is paused at noon and A dies. B wakes, and must serve with C | C is cut off at noon. A and B save a write. A dies, and B is resumed from its snapshot of noon |
 | **Two images.** All four lose power at noon, and A never returns | C stops at noon. A and B save a write, with D as witness. B and D reboot on their images, A is cut off, and C returns |
+| **The image of one.** A is the whole cluster, with no other seed, and loses power at noon. It must serve when it returns | A runs on, B and C join, and a write is saved. A reboots on its image of noon, before B or C has called it |
 
 ## Fix
 
@@ -31,6 +32,8 @@ None is possible. What we considered:
 - **Having a resumed machine hear from its witnesses first.** It does, before any vote or acknowledgement counts, and no lease or clock takes part in that. But B's witness in that row is A. To catch it, B would
   always need A, or a majority of its witnesses in a larger cluster. Making reads wait for a round would double their cost and catch nothing more in that row.
 - **A jump of the clock, or a virtual machine's generation id.** A snapshot takes the clock back too, and a process cannot rely on being told of either before its next message.
+- **A mark of the growth, for the image of one.** Whatever A writes after noon is undone by the image, or by the reboot if it is in memory. B and C know, but A has no address to ask, and their call may take any time. A place outside the
+  data folder helps only if the image spares it. So either every reboot of a single node waits for an operator, or this one does not. A seed that is not running gives that wait to whoever wants it.
 
 What could be narrowed has been. A process that restarts [needs nobody](150-a-recent-copy-passed-without-a-reboot.md), and [a whole shard](154-a-whole-shard-waited-for-strangers.md) needs no strangers.
 [Copied files](400-a-restored-witness-cleared-a-restored-node.md) are told from the originals, and a resumed machine [is refused](401-a-resumed-machine-counted-past-the-evidence.md) by any witness that knows better.

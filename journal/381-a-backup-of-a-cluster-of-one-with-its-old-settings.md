@@ -29,3 +29,6 @@ A cluster of one whose folder was moved to another machine, or given another own
 ## What was tried against it
 
 A second reader wrote a ledger on ext4 with and without times of birth, on tmpfs and on overlayfs, and remounted those that can be. The mark always fitted, and without a time of birth it is the inode alone. A `chown` to the same owner, on a stopped node, counts as a copy. That cannot be told from files that were written over with their old times, so the guide now warns of it.
+
+Sparing the operator that `trust` was considered again. After a `chown`, and after a backup is written over the old files with its times, the ledger has the same inode, the same birth and a later change. A move to another file system is a copy. Only a file that
+each orderly stop makes anew could tell the first two apart, and only after such a stop, on a file system that keeps times of birth. That was not built. Renaming the folder within its file system changes none of the ledger's marks.

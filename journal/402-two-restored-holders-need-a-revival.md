@@ -24,6 +24,8 @@ and `RebootsTest`, `OldDisksTest` and `CopiedFoldersTest` passed. It was not kep
 - If only the restored two had a write, the shard stays down as before. But they are still members, and `revive` refuses to name one that answers.
 - A backup from before any move of that node's replicas still retires.
 
+That was weighed again, and stands: the wait loses nothing, and a mistake in the new rule would. What did lose data was that a shard with no holder left could not be revived, which [entry 702](702-a-shard-whose-holders-had-all-retired-was-lost.md) mends.
+
 ## Test
 
 In `WitnessLimitsTest`, `aShardServesAfterTwoOfItsHoldersWereRestoredIfNothingWasWrittenSince` and `aShardOfFourNodesServesAfterTwoOfItsHoldersRebootedOnBackups` are expected to fail.

@@ -11,15 +11,18 @@ The id's only record was on the two lost disks.
 
 ## Fix
 
-**None is possible while a revived shard takes new ids.** In one history the id was accepted by the two lost replicas, wrote to a shard W, and ended. In the other it was never
+None was built. It is impossible for the home alone. In one history the id was accepted by the two lost replicas, wrote to a shard W, and ended. In the other it was never
 sent, and W got the same write from a client. The survivor is the same in both. The resend must run in the second, and must not in the first.
 
-We considered the two ways round that:
+This entry once called it impossible altogether, which is too strong, since W could be made to differ:
 
-- **Keep the id at W too.** W remembers a write only by its home's number, and only until the home's mark has passed it. It would have to keep each id for as long as records
-  are kept, and the revived home would have to ask every shard about every new id, since a second run need not write where the first did. That fails whenever one shard is down. It also misses a write
-  that a client has seen and that was lost with the home.
+- **Keep the id at W too.** W remembers a write only by its home's number, and only until the home's mark has passed it. It could keep a digest of the id for as long as records are kept. A revived home would then
+  have every shard refuse its earlier eras' writes, collect the digests in its range once, and refuse those ids. That costs a lasting row for each invocation in each shard that it writes to, in every cluster and whether or not it is ever revived.
+  The revived home takes no new id until every shard has answered. And it has no outcome to give for such an id, so clients would need a new kind of answer.
+  It is a change to the path of every write, and was not tried.
 - **Refuse every unknown id** for as long as records are kept. The shard would take no call for a day, which is what `revive` is there to end.
+
+Neither helps if the write was lost with the home. The resend then writes once more what a client may already have seen.
 
 ## Test
 
@@ -31,4 +34,4 @@ None, since nothing changed.
 
 ## What was tried against it
 
-A second reader went through the argument, and found no way round it.
+A second reader found no way round the first argument. A third found that the home need ask the other shards only once, and not about each id.

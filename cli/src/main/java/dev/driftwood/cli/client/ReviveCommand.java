@@ -22,7 +22,7 @@ public final class ReviveCommand implements Runnable {
             required = true,
             split = ",",
             paramLabel = "NODE",
-            description = "The nodes whose disks are lost. They may be running again, on empty ones.")
+            description = "The nodes whose disks are lost. They may be running again, on empty or restored ones.")
     List<String> gone = List.of();
 
     @Mixin

@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the replicas that this node has set aside: damaged ones, and those of retired members. Nothing reads them, but
- * an operator may want to, so each is kept for a day unless the disk is short of room.
+ * Deletes the replicas that this node has set aside: damaged ones, and those of retired members. Only a revival reads
+ * them, but an operator may want to, so each is kept for a day unless the disk is short of room.
  *
  * <p>Why this never deletes the last copy of saved data: a copy goes only after its group, and every shard that was split
  * off it, has answered a linearizable read, and its voters have each said that they hold a sound replica up to that
