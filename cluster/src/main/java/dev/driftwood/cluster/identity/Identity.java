@@ -130,7 +130,9 @@ public final class Identity {
         var found = new ArrayList<Path>();
         for (Path folder : retiredFolders()) {
             try {
-                if (idIn(new SealedFile(folder.resolve(RETIRED_SEAL), FORMAT)).filter(members::contains).isPresent()) {
+                if (idIn(new SealedFile(folder.resolve(RETIRED_SEAL), FORMAT))
+                        .filter(members::contains)
+                        .isPresent()) {
                     found.add(folder);
                 }
             } catch (IOException e) {

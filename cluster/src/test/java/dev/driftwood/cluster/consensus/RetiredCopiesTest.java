@@ -107,7 +107,10 @@ class RetiredCopiesTest {
 
     @Test
     void copiesFromBeforeASplitStillHaveTheChildsKeys() throws Exception {
-        cluster.runUntil(() -> c.replica().orElseThrow().context().equals(a.replica().orElseThrow().context()));
+        cluster.runUntil(() -> c.replica()
+                .orElseThrow()
+                .context()
+                .equals(a.replica().orElseThrow().context()));
         c.stop();
         a.groups().split(SHARD, Deadline.after(PATIENCE));
         cluster.runUntil(() -> !splits().isEmpty());

@@ -75,7 +75,9 @@ class LastCopyTest {
         Retrying.untilOk(Operator.PATIENCE, () -> client.put("last/after", content));
         cluster.node("s2").kill();
         for (String object : List.of("last/first", "last/second", "last/after")) {
-            assertThat(Retrying.untilOk(Operator.PATIENCE, () -> client.get(object)).body()).isEqualTo(content);
+            assertThat(Retrying.untilOk(Operator.PATIENCE, () -> client.get(object))
+                            .body())
+                    .isEqualTo(content);
         }
     }
 }

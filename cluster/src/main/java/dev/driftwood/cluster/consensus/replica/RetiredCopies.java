@@ -69,7 +69,8 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         Map<Address, Revive.Builder> ordersLike(Revive request, ClusterMap map) {
             var orders = new HashMap<Address, Revive.Builder>();
             for (Found copy : newest) {
-                if (copy.group().equals(GroupId.MAP) || map.member(copy.holder()).isPresent()) {
+                if (copy.group().equals(GroupId.MAP)
+                        || map.member(copy.holder()).isPresent()) {
                     orders.computeIfAbsent(copy.address(), _ -> request.toBuilder())
                             .addFromRetired(copy.group().value());
                 }
@@ -96,14 +97,17 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         }
         Map<Address, Copies> answers = ask(map, groups, deadline.atMost(SEARCH_TIMEOUT));
         for (Group group : groups) {
-            if (answers.values().stream().anyMatch(answer -> answer.getVotesInList().contains(group.id().value()))) {
+            if (answers.values().stream()
+                    .anyMatch(answer ->
+                            answer.getVotesInList().contains(group.id().value()))) {
                 continue;
             }
             Optional<Found> newest = answers.entrySet().stream()
                     .flatMap(answer -> copiesOf(group.id(), answer.getKey(), answer.getValue()))
                     .max(Comparator.comparing(Found::end, BY_AGE).thenComparing(Found::holder));
             List<NodeId> silent = mayHaveCarriedOn(group, map, gone)
-                    .filter(node -> answers.values().stream().noneMatch(answer -> answer.getNode().equals(node.toString())))
+                    .filter(node -> answers.values().stream()
+                            .noneMatch(answer -> answer.getNode().equals(node.toString())))
                     .toList();
             if (newest.isEmpty()) {
                 search.unclaimed().add(group.id());
@@ -141,7 +145,9 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
             }
             Files.createDirectories(child.path());
             SealedFile.syncFolder(child.path().resolveSibling(""));
-            if (parent.state().seed(split.child(), child.incoming(), host.machines()).isEmpty()) {
+            if (parent.state()
+                    .seed(split.child(), child.incoming(), host.machines())
+                    .isEmpty()) {
                 return false;
             }
             child.adoptIncoming();
@@ -185,26 +191,29 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         for (int group : request.getFromRetiredList()) {
             // A revival that is under way has the replica closed.
             synchronized (replicas) {
-            if (votesIn(GroupId.of(group))) {
-                copies.addVotesIn(group);
-            } else {
-                find(GroupId.of(group))
-                        .ifPresent(copy -> copies.addRetired(Progress.newBuilder()
-                                .setGroup(group)
-                                .setLastTerm(copy.end().term())
-                                .setLastIndex(copy.end().index())));
-            }
+                if (votesIn(GroupId.of(group))) {
+                    copies.addVotesIn(group);
+                } else {
+                    find(GroupId.of(group))
+                            .ifPresent(copy -> copies.addRetired(Progress.newBuilder()
+                                    .setGroup(group)
+                                    .setLastTerm(copy.end().term())
+                                    .setLastIndex(copy.end().index())));
+                }
             }
         }
         return copies.build();
     }
 
     private boolean votesIn(GroupId group) {
-        return replicas.get(group).stream().flatMap(replica -> replica.raft().electorates().stream()).anyMatch(voters -> voters.contains(host.self()));
+        return replicas.get(group).stream()
+                .flatMap(replica -> replica.raft().electorates().stream())
+                .anyMatch(voters -> voters.contains(host.self()));
     }
 
     private Optional<Copy> find(GroupId group) throws IOException {
-        List<NodeId> voters = host.maps().current().group(group).map(Group::voters).orElse(List.of());
+        List<NodeId> voters =
+                host.maps().current().group(group).map(Group::voters).orElse(List.of());
         var copies = new ArrayList<Copy>();
         for (Path retired : host.identity().foldersLeftBy(voters)) {
             var folder = ReplicaFolder.in(retired, group);

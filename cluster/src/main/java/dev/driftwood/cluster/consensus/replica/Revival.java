@@ -97,14 +97,20 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                     .allMatch(child -> map.group(GroupId.of(child)).isPresent());
             if (search.newest().isEmpty() && knowsEveryShard) {
                 if (!search.awaited().isEmpty()) {
-                    throw new NotApplied(search.awaited() + " may have newer copies. Ask again when they answer, or are lost");
+                    throw new NotApplied(
+                            search.awaited() + " may have newer copies. Ask again when they answer, or are lost");
                 }
                 return answers;
             }
             Map<Address, Revive.Builder> orders = search.ordersLike(request, map);
             Map<Address, Revived> done = Poll.<Address, Revived>of(
                             orders.keySet(),
-                            node -> host.transport().call(node, RPC, requireNonNull(orders.get(node)).build(), deadline))
+                            node -> host.transport()
+                                    .call(
+                                            node,
+                                            RPC,
+                                            requireNonNull(orders.get(node)).build(),
+                                            deadline))
                     .await(_ -> false, deadline);
             answers.addAll(done.values());
             if (done.size() < orders.size() || !deadline.pause(SEARCH_INTERVAL)) {
@@ -210,10 +216,11 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             }
             finished = false;
             ShardId child = pending.orElseGet(() -> missed.orElseThrow().child());
-            boolean isBornHere =
-                    (inherits(child, gone) || unclaimed.contains(child.value()) || host.maps().current().group(child).isEmpty())
-                            && (pending.isPresent()
-                                    || replicas.get(child).map(Revival::isEmpty).orElse(true));
+            boolean isBornHere = (inherits(child, gone)
+                            || unclaimed.contains(child.value())
+                            || host.maps().current().group(child).isEmpty())
+                    && (pending.isPresent()
+                            || replicas.get(child).map(Revival::isEmpty).orElse(true));
             Batch.Builder steps = Batch.newBuilder();
             if (pending.isEmpty()) {
                 steps.addCommands(Lineage.begin(missed.orElseThrow().range()));
