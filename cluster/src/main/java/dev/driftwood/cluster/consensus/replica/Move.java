@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  *
  * <p>The other rules are for what the log only names. A newcomer is first a listener, in an entry of its own, and is
  * promoted only when it says that it is ready. The voter that it replaces leaves afterwards, so the group is never a copy
- * short.
+ * short. Only one that is lost goes just before: see {@link Reconciler}.
  */
 sealed interface Move {
     /** Leaves the voters as they are. */
@@ -31,10 +31,9 @@ sealed interface Move {
     record Shrink(Set<NodeId> voters) implements Move {}
 
     static Optional<Move> next(Roster roster, Group plan, Predicate<NodeId> isSuspect) {
-        // A file must reach every listener unless it reaches a spare voter, so the dead of both kinds would stop
-        // uploads.
+        // A file must reach every listener unless it reaches a spare voter, so a dead listener could stop uploads.
         if (roster.listeners().stream().anyMatch(isSuspect)
-                && roster.voters().stream().anyMatch(isSuspect)) {
+                && roster.voters().stream().filter(isSuspect.negate()).count() <= roster.majority()) {
             return Optional.of(new SetListeners(Set.of()));
         }
         // A map that has not heard of the last change may be from before it was even wanted.

@@ -40,6 +40,13 @@ class MoveTest {
     }
 
     @Test
+    void aDeadListenerIsDroppedFromAGroupThatHasNoVoterToSpare() {
+        assertThat(next("a", "b", "a", "ab", "b")).contains(new Move.SetListeners(Set.of()));
+        assertThat(next("ab", "c", "ab", "abc", "c")).contains(new Move.SetListeners(Set.of()));
+        assertThat(next("ab", "", "ab", "abc", "c")).isEmpty();
+    }
+
+    @Test
     void theDeadLeaveFirst() {
         assertThat(next("abc", "d", "abc", "ade", "b")).contains(new Move.Promote(node('d'), nodes("abcd")));
         assertThat(next("abcd", "", "abcd", "ade", "b")).contains(new Move.Shrink(nodes("acd")));
