@@ -99,6 +99,21 @@ class InterruptedMovesTest {
                         .equals(wanted));
     }
 
+    @Test
+    void twoVotersCarryOnIfTheNewcomerFailsJustAsItReplacesALostOne() throws Exception {
+        leaving.stop();
+        leaving.isDeclaredLost = true;
+        cluster.publish();
+        Gates.shut(newcomer.replica().orElseThrow());
+
+        newcomer.holdsItsFiles = true;
+
+        cluster.runUntil(() -> Gates.electorates(staying.replica().orElseThrow()).stream()
+                .anyMatch(voters -> voters.contains(newcomer.id())));
+        staying.save("after");
+        assertThat(leader.items()).startsWith("saved", "after");
+    }
+
     private void onlyTheLeaverHearsOfTheNextChange() {
         Gates.shut(staying.replica().orElseThrow());
         Gates.shut(newcomer.replica().orElseThrow());

@@ -6,11 +6,14 @@ import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.wire.Status;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -111,9 +114,38 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
             case Move.Shrink(var voters) -> !voters.contains(host.self()) || reconfigure(roster, voters, Set.of());
             case Move.Promote(var newcomer, var voters) -> {
                 boolean ready = says(newcomer, request().setPromotionFrom(roster.index()), Status::getPromotable);
-                yield !ready || (reconfigure(roster, voters, Set.of()) && removeDeadLeaver());
+                yield !ready
+                        || lostLeaver(roster)
+                                .map(lost -> replace(lost, newcomer, roster))
+                                .orElseGet(() -> reconfigure(roster, voters, Set.of()) && removeDeadLeaver());
             }
         };
+    }
+
+    private Optional<NodeId> lostLeaver(Roster roster) {
+        ClusterMap map = host.maps().current();
+        return roster.voters().stream()
+                .filter(voter -> !voter.equals(host.self()) && !plan.wanted().contains(voter))
+                .filter(voter -> map.member(voter).filter(Member::lost).isPresent())
+                .findAny();
+    }
+
+    /**
+     * The lost voter goes first. Four voters with one lost would need the newcomer, and if that were lost too, the two that are
+     * left could never go on. The newcomer is still ready after the first change, since it stays a listener, and nobody else
+     * has changed the members within this term.
+     */
+    private boolean replace(NodeId lost, NodeId newcomer, Roster roster) {
+        long term = replica.term();
+        var voters = new HashSet<>(roster.voters());
+        voters.remove(lost);
+        if (!reconfigure(roster, voters, roster.listeners())) {
+            return false;
+        }
+        Roster shrunk = replica.context().roster();
+        boolean isAsPlanned = shrunk.voters().equals(voters) && replica.term() == term;
+        voters.add(newcomer);
+        return !isAsPlanned || reconfigure(shrunk, voters, Set.of());
     }
 
     /** Four voters with one dead can spare no other, so this does not wait for the map to hear of the promotion. */
