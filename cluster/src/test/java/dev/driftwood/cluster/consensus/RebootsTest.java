@@ -17,6 +17,7 @@ import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Files;
+import dev.driftwood.cluster.consensus.ratis.Raft;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +64,43 @@ class RebootsTest {
 
             cluster.runUntil(node::hasRetired);
             assertThat(leader.start().items()).containsOnly("first", "second");
+        }
+    }
+
+    /** The two voters have lost a witness, and so must hear from all their peers. The newcomer needs them to catch up. */
+    @Test
+    void aFormerVoterThatIsAskedBackHoldsUpNobody() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            List<Node> staying = List.of(cluster.node(0), cluster.node(1));
+            Node former = cluster.node(2);
+            Node wiped = cluster.node(3);
+            cluster.settle();
+            cluster.node(0).save("first");
+            cluster.want(cluster.node(0), cluster.node(1), wiped);
+            cluster.settle();
+            cluster.runUntil(() -> former.replica().isEmpty()
+                    && staying.stream()
+                            .map(Node::witnesses)
+                            .allMatch(witnesses -> witnesses.size() == 2 && witnesses.contains(wiped.id())));
+            former.tap(Raft.MESSAGE, (_, _, _) -> {
+                throw new CallFailed.Refused("cut");
+            });
+            former.tap(Raft.SNAPSHOT, (_, _, _) -> {
+                throw new CallFailed.Refused("cut");
+            });
+            cluster.want(cluster.node(0), cluster.node(1), former);
+            cluster.runUntil(() -> former.replica().isPresent());
+            for (Node node : List.of(cluster.node(0), cluster.node(1), wiped)) {
+                node.powerOff();
+            }
+            FileTree.delete(wiped.folder);
+
+            wiped.start();
+            for (Node node : staying) {
+                node.start();
+            }
+
+            assertThat(cluster.node(0).items()).containsOnly("first");
         }
     }
 

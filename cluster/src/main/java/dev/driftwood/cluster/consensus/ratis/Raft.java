@@ -173,8 +173,8 @@ public final class Raft implements AutoCloseable {
 
     /** The same with its voters, if it can speak for all that it ever promised. */
     public Progress progressAsPeer() {
-        Progress.Builder progress = progress().toBuilder().setIsCatchingUp(!hasCaughtUp());
-        if (!progress.getIsCatchingUp()) {
+        Progress.Builder progress = progress().toBuilder().setIsCatchingUp(standing.mayLackWhatItAcknowledged());
+        if (hasCaughtUp()) {
             electorates().stream()
                     .flatMap(Set::stream)
                     .distinct()

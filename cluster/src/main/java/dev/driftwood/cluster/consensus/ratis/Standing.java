@@ -76,6 +76,12 @@ final class Standing {
         return !lacksState() && predecessor.allows(end());
     }
 
+    /** One that was removed, and has counted for nothing since, owes no more than if it had not been asked back. */
+    boolean mayLackWhatItAcknowledged() {
+        return !hasCaughtUp()
+                && (predecessor.wasDamaged() || !host.witnesses().maySupport(folder.group(), predecessor.end()));
+    }
+
     /** Whether a peer whose log ends there is from before the group was revived, and so must not lead it. */
     boolean isOutlived(long lastIndex) {
         long reported = host.maps()
