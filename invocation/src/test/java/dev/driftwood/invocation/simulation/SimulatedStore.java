@@ -111,7 +111,11 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     void collectReplacedVersions() {
-        oldestKept.putAll(versions);
+        collectOlderThan(versions);
+    }
+
+    void collectOlderThan(Map<String, Long> kept) {
+        oldestKept.putAll(kept);
     }
 
     @Override
