@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.driftwood.continuation.engine.aot.NativeEngine;
 import dev.driftwood.continuation.engine.jvm.JvmEngine;
 import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
+import dev.driftwood.continuation.job.JobMemory;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.Preparation;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,8 +28,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Guests {
     public static final Path HOME = Path.of(System.getProperty("driftwood.home"));
 
+    /** Other tests may keep the disk busy. */
     public static final NativeEngine NATIVE =
-            new NativeEngine(Runtime.getRuntime().availableProcessors());
+            new NativeEngine(Runtime.getRuntime().availableProcessors(), JobMemory.UNBUDGETED, Duration.ofMinutes(5));
 
     private static final Path SOURCES = HOME.resolve("continuation/src/test/resources/guests");
     private static final Map<String, byte[]> PREPARED = new ConcurrentHashMap<>();

@@ -15,9 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * thread of its own, and its caller gives up on it in time. Thread-safe.
  */
 final class LibraryLoader {
-    /** It leaves an invocation time to run on another node. */
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
     /** For long code, which gets that much more time. */
     private static final int LEAST_BYTES_PER_SECOND = 8 << 20;
 
@@ -27,13 +24,13 @@ final class LibraryLoader {
     private LibraryLoader() {}
 
     /** Throws {@link StalledDiskException} if it gives up. */
-    static NativeLibrary load(MappedBytes code) throws IOException {
+    static NativeLibrary load(MappedBytes code, Duration patience) throws IOException {
         if (OVERDUE.get() > 0) {
             throw new StalledDiskException();
         }
         CompletableFuture<NativeLibrary> loading = CompletableFuture.supplyAsync(
                 () -> open(code), Thread.ofPlatform().name("library-loader").daemon()::start);
-        long seconds = PATIENCE.toSeconds() + code.size() / LEAST_BYTES_PER_SECOND;
+        long seconds = patience.toSeconds() + code.size() / LEAST_BYTES_PER_SECOND;
         var _ = loading.handle((_, _) -> true)
                 .completeOnTimeout(false, seconds, TimeUnit.SECONDS)
                 .join();

@@ -29,10 +29,14 @@ public final class NativeEngine implements Engine {
 
     private static final int BYTES_PER_CPU_SECOND = 3 << 10;
 
+    /** It leaves an invocation time to run on another node. */
+    private static final Duration PATIENCE_WITH_THE_DISK = Duration.ofSeconds(5);
+
     private static final String SEARCH_PATH = System.getenv().getOrDefault("PATH", "/usr/bin");
 
     private final int compilers;
     private final JobMemory memory;
+    private final Duration patience;
 
     /** @param compilers how many processes may compile one module at once */
     public NativeEngine(int compilers) {
@@ -41,6 +45,12 @@ public final class NativeEngine implements Engine {
 
     /** Uses fewer processes if the memory is too small for that many. */
     public NativeEngine(int compilers, JobMemory memory) {
+        this(compilers, memory, PATIENCE_WITH_THE_DISK);
+    }
+
+    /** @param patience how long a load waits for the disk */
+    public NativeEngine(int compilers, JobMemory memory, Duration patience) {
+        this.patience = patience;
         this.compilers = Math.clamp(memory.limitBytes() / BYTES_PER_COMPILER, 1, compilers);
         this.memory = memory;
     }
@@ -82,7 +92,7 @@ public final class NativeEngine implements Engine {
     @Override
     public Code load(MappedBytes compiled) throws InvalidModuleException {
         try {
-            return LibraryLoader.load(compiled);
+            return LibraryLoader.load(compiled, patience);
         } catch (IOException | IllegalArgumentException e) {
             throw new InvalidModuleException("its native code cannot be loaded here: " + e.getMessage(), e);
         }
