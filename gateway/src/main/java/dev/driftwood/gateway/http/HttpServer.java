@@ -36,6 +36,9 @@ public final class HttpServer implements AutoCloseable {
     /** Closing a connection races with its next request, so a busy client is first given time to be told. */
     private static final Duration LAST_CALL = Duration.ofMillis(500);
 
+    /** With less than one in so many connections free, a stranger gets one answer on each. */
+    private static final int SLOTS_OVER_RESERVE = 8;
+
     private static final Duration POLL = Duration.ofMillis(20);
 
     private static final Duration BATCH_INTERVAL = Duration.ofSeconds(1);
@@ -146,6 +149,12 @@ public final class HttpServer implements AutoCloseable {
         restingLoops.decrementAndGet();
     }
 
+    /** A stranger who keeps asking is never overdue, and so would never give its connection up. */
+    private boolean isCrowded() {
+        long free = (slots.capacityBytes() - slots.usedBytes()) / HttpLimits.BUDGET_FOR_EACH_CONNECTION;
+        return free < limits.connections() / SLOTS_OVER_RESERVE;
+    }
+
     private void accept(SocketChannel channel) {
         var client = new Client(channel, held, limits.patience());
         Optional<Budget.Lease> slot = slots.tryTake(HttpLimits.BUDGET_FOR_EACH_CONNECTION, client);
@@ -157,7 +166,7 @@ public final class HttpServer implements AutoCloseable {
         var inbox = new Inbox(channel, client);
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
         channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
-        var connection = new Connection(channel, client, inbox, limits, handler, () -> finishing);
+        var connection = new Connection(channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
         Thread.ofVirtual().name("http-connection").start(() -> {
             try (var _ = slot.get()) {
                 ScopedValue.where(Borrower.CURRENT, client).run(connection);

@@ -270,6 +270,18 @@ class ClientMemoryTest {
         assertThat(silent.isClosedByServer()).isTrue();
     }
 
+    @Test
+    void strangersWhoKeepAskingCannotKeepTheLastConnections() throws IOException {
+        HttpServer server = serve(8, MEMORY, LONG);
+        for (int i = 0; i < 7; i++) {
+            assertThat(connect(server).head("GET / HTTP/1.1").reply().headers()).doesNotContainKey("connection");
+        }
+        RawClient last = connect(server);
+
+        assertThat(last.head("GET / HTTP/1.1", "Key: 1").reply().headers()).doesNotContainKey("connection");
+        assertThat(last.head("GET / HTTP/1.1").reply().headers()).containsEntry("connection", "close");
+    }
+
     private void handle(Exchange exchange) throws IOException {
         try {
             Request request = exchange.request();
