@@ -166,7 +166,8 @@ public final class HttpServer implements AutoCloseable {
         var inbox = new Inbox(channel, client);
         tls.ifPresent(keys -> channel.pipeline().addLast(keys.forClient(channel.alloc(), handshakes)));
         channel.pipeline().addLast(new TimedRequestDecoder(limits.head(), client), new WholeResponseEncoder(), inbox);
-        var connection = new Connection(channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
+        var connection = new Connection(
+                channel, client, inbox, limits, handler, () -> finishing || (client.isStranger() && isCrowded()));
         Thread.ofVirtual().name("http-connection").start(() -> {
             try (var _ = slot.get()) {
                 ScopedValue.where(Borrower.CURRENT, client).run(connection);
