@@ -2,7 +2,7 @@
 
 ## How it showed
 
-If a second rendition named a missing bucket, the call failed, and the first had been overwritten. A missing right and `write_limit` did the same.
+If a second rendition named a missing bucket, the call failed, and the first had been overwritten. A missing right and `write_limit` did the same, and so did a small limit on effects.
 
 ## Cause
 
@@ -10,14 +10,14 @@ Each write was checked only when it was made.
 
 ## Fix
 
-Before its first write, `thumbnail` asks for room for all the bytes, by the new import `require_room`, since a function does not know its own limit. It then tries each
-later output with a delete on a version that no object can have. That meets the same checks as a write, and changes nothing. A disk that fills, or a
+Before its first write, `thumbnail` tries each later output with a delete on a version that no object can have. That meets the same checks as a write, and changes nothing.
+It then asks for room for all the bytes and all the writes, by the import `require_room`, since a function does not know its own limits. No other shipped function writes twice. A disk that fills, or a
 bucket that is deleted, between two writes cannot be foreseen, and the documents now say so.
 
 ## Test
 
 `ShippedFunctionsOnAClusterTest.aThumbnailThatCannotSaveEveryRenditionSavesNone`. It fails with the old modules. The first reproduction now leaves the old output.
-`aThumbnailThatReachesItsLimitOnEffectsSavesNothing` shows what is left, and is expected to fail.
+`aThumbnailThatReachesItsLimitOnEffectsSavesNothing` tries each limit, and failed until the writes were counted too.
 
 ## Cost
 
@@ -27,4 +27,5 @@ Each rendition after the first costs as many commits as one more write. A call w
 
 A second reader read the checks before the first write, and found nothing. They were not run under faults.
 Another gave a node six second outputs that cannot be written: missing and invalid buckets, a NUL and too long a key. Each failed with no write.
-A limit on effects or CPU time can still be reached between two writes. The first has a test now, and the second was seen only by reading.
+They also found the limit on effects, and [too long a key](720-too-long-a-key-was-a-trap.md). A third found [the limit on output](721-a-limit-on-output-failed-a-call-that-had-written.md).
+By reading, the limit on CPU time can still be reached in the few instructions between two writes.

@@ -105,7 +105,7 @@ int dw_host_delete(const char *, size_t, int64_t condition) {
   return DW_HOST_CONDITION_FAILED;
 }
 
-void dw_host_require_room(int64_t) {}
+void dw_host_require_room(int64_t, size_t) {}
 
 void dw_host_fail(const char *code, size_t code_length, const char *message, size_t message_length) {
   fprintf(stderr, "%.*s: %.*s\n", (int)code_length, code, (int)message_length, message);

@@ -77,8 +77,8 @@ int dw_host_write_typed(const char *key, size_t key_length, const void *bytes, s
 DW_IMPORT(append)
 int dw_host_append(const char *key, size_t key_length, const void *bytes, size_t length, dw_info *info);
 DW_IMPORT(delete) int dw_host_delete(const char *key, size_t key_length, int64_t condition);
-/* Ends the function with "write_limit" unless it may still write so many bytes. */
-DW_IMPORT(require_room) void dw_host_require_room(int64_t bytes);
+/* Ends the function with "write_limit" or "effect_limit" unless it may still write so many bytes, in so many writes. */
+DW_IMPORT(require_room) void dw_host_require_room(int64_t bytes, size_t writes);
 /* Returns its index in each task. In the parent it returns -1, and fills in the length of each result. */
 DW_IMPORT(fork) int dw_host_fork(size_t count, uint32_t *lengths);
 DW_IMPORT(take_results) void dw_host_take_results(void *all);
@@ -560,18 +560,24 @@ static inline const dw_json *dw_arg_in(const dw_json *object, const char *name, 
   return dw_look(dw_arg_outline_in(object, name, type));
 }
 
+/* Whether this has the form BUCKET/KEY, and is not too long for an object's name. */
+static inline bool dw_is_object_name(const char *name) {
+  enum { MAX_BYTES_AFTER_BUCKET = 1024 };
+  const char *slash = strchr(name, '/');
+  return slash && slash != name && slash[1] && strlen(name) <= DW_MAX_KEY_BYTES && strlen(slash + 1) <= MAX_BYTES_AFTER_BUCKET;
+}
+
 /* Fails unless the argument names an object, as BUCKET/KEY. It does not look at which one. */
 static inline void dw_arg_check_key_in(const dw_json *object, const char *name) {
   const dw_json *value = dw_arg_outline_in(object, name, DW_STRING);
   if (value->seen) value = value->seen;
-  const char *slash = strchr(value->string, '/');
-  bool is_key = slash && slash != value->string && slash[1];
+  bool is_key = dw_is_object_name(value->string);
 #ifdef __wasm__
   char *answer = value->is_outline ? dw_ask_(DW_LOOK_IS_OBJECT_NAME, value) : NULL;
   is_key |= answer != NULL;
   free(answer);
 #endif
-  if (!is_key) dw_fail("bad_arguments", "the argument \"%s\" must name an object, as BUCKET/KEY", name);
+  if (!is_key) dw_fail("bad_arguments", "the argument \"%s\" must name an object, as BUCKET/KEY with a key of 1 to 1024 bytes", name);
 }
 
 /* Whether two objects have the same string under this name. It does not look at what that is. */

@@ -6,6 +6,7 @@
 #include <driftwood.h>
 
 #include "io/arguments.h"
+#include "io/output.h"
 #include "io/reader.h"
 #include "picture/encoding.h"
 #include "picture/grid.h"
@@ -17,7 +18,7 @@ static const picture_encoder *const ENCODERS[] = {&JPEG_ENCODER, &WEBP_ENCODER, 
 static bool is_list_of_names(const dw_json *list) {
   if (list == NULL || list->type != DW_ARRAY || list->count < 1 || list->count > MAX_PHOTOS) return false;
   for (const dw_json *item = list->first; item != NULL; item = item->next) {
-    if (item->type != DW_STRING) return false;
+    if (item->type != DW_STRING || !dw_is_object_name(item->string)) return false;
   }
   return true;
 }
@@ -57,9 +58,8 @@ int main(void) {
   int count = album.names->count;
   picture sheet = grid_of_tiles(dw_fork(count, make_tile, &album), count, framing.max_side);
   buffer encoded = encoder->encode(&sheet, encoder->usual_quality);
-  dw_put(dw_arg_string("output"), encoded.bytes, encoded.length, encoder->content_type);
-
-  dw_live_state_check(live);
   printf("{\"photos\": %d, \"width\": %d, \"height\": %d, \"bytes\": %zu}", count, sheet.width, sheet.height,
          encoded.length);
+  save_after_printing(dw_arg_string("output"), &encoded, encoder->content_type);
+  dw_live_state_check(live);
 }

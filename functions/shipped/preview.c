@@ -126,9 +126,6 @@ int main(void) {
   } else {
     made = encode_still((keyframe ? clip_keyframe : clip_still)(source, at_ms, &framing), encoder, quality);
   }
-  save_media(dw_arg_string("output"), &made.encoded);
-
-  dw_live_state_check(live);
   printf("{");
   if (is_sheet) {
     printf("\"frames\": %d", made.frames);
@@ -138,4 +135,6 @@ int main(void) {
   printf(", \"width\": %d, \"height\": %d, \"bytes\": %zu", made.width, made.height, made.encoded.length);
   if (moves) printf(", \"frames\": %d, \"length_ms\": %lld", made.frames, (long long)made.length_ms);
   printf("}");
+  save_media(dw_arg_string("output"), &made.encoded);
+  dw_live_state_check(live);
 }

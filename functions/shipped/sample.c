@@ -5,6 +5,7 @@
 
 #include "io/arguments.h"
 #include "io/memory.h"
+#include "io/output.h"
 #include "io/reader.h"
 
 static const int64_t MAX_OFFSET = INT64_C(1) << 52;
@@ -37,8 +38,7 @@ int main(void) {
 
   char digits[sizeof "01234567"];
   snprintf(digits, sizeof digits, "%08x", checksum(source, offset, length));
-  if (dw_has_arg("output")) dw_put(dw_arg_string("output"), digits, strlen(digits), "text/plain");
-
-  dw_live_state_check(live);
   fputs(digits, stdout);
+  if (dw_has_arg("output")) save_after_printing(dw_arg_string("output"), &(buffer){(uint8_t *)digits, .length = strlen(digits)}, "text/plain");
+  dw_live_state_check(live);
 }

@@ -131,14 +131,21 @@ static order read_order(void) {
 static void require_all_writable(const order *self) {
   int64_t bytes = 0;
   for (int i = 0; i < self->count; i++) bytes += self->renditions[i].encoded.length;
-  dw_host_require_room(bytes);
   for (int i = 1; i < self->count; i++) require_writable(output_of(self, i));
+  // Those checks are effects too, so this comes after them.
+  dw_host_require_room(bytes, self->count);
 }
 
-static void print_result(const rendition *made) {
-  printf("{\"width\": %d, \"height\": %d, \"bytes\": %zu", made->width, made->height, made->encoded.length);
-  if (made->frames > 1) printf(", \"frames\": %d", made->frames);
-  printf("}");
+static void print_results(const order *self) {
+  bool lists = dw_has_arg("renditions");
+  if (lists) printf("{\"renditions\": [");
+  for (const rendition *made = self->renditions; made < self->renditions + self->count; made++) {
+    if (made > self->renditions) printf(", ");
+    printf("{\"width\": %d, \"height\": %d, \"bytes\": %zu", made->width, made->height, made->encoded.length);
+    if (made->frames > 1) printf(", \"frames\": %d", made->frames);
+    printf("}");
+  }
+  if (lists) printf("]}");
 }
 
 int main(void) {
@@ -149,16 +156,12 @@ int main(void) {
 
   // Every rendition is made before any is saved, so a failure of the source leaves no output.
   picture_render(source, order.renditions, order.count);
+  print_results(&order);
   require_all_writable(&order);
-  bool lists = dw_has_arg("renditions");
-  if (lists) printf("{\"renditions\": [");
   for (int i = 0; i < order.count; i++) {
     rendition *made = &order.renditions[i];
-    dw_put(output_of(&order, i), made->encoded.bytes, made->encoded.length, made->encoder->content_type);
-    if (i > 0) printf(", ");
-    print_result(made);
+    save_after_printing(output_of(&order, i), &made->encoded, made->encoder->content_type);
     buffer_free(&made->encoded);
   }
-  if (lists) printf("]}");
   dw_live_state_check(live);
 }

@@ -42,8 +42,7 @@ int main(void) {
   sound *excerpt = sound_open(source, start_ms, length_ms);
   buffer encoded = format == MP3 ? encode_as_mp3(excerpt, kbit_s) : encode_as_opus(excerpt, kbit_s);
   int64_t encoded_ms = sound_close(excerpt);
-  save_media(dw_arg_string("output"), &encoded);
-
-  dw_live_state_check(live);
   printf("{\"length_ms\": %lld, \"bytes\": %zu}", (long long)encoded_ms, encoded.length);
+  save_media(dw_arg_string("output"), &encoded);
+  dw_live_state_check(live);
 }

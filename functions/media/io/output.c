@@ -24,6 +24,9 @@ const char *content_type_of(const buffer *encoded) {
 // A delete meets the same checks as a write, and no object ever has this version.
 void require_writable(const char *key) { dw_delete_if(key, INT64_MAX); }
 
-void save_media(const char *key, const buffer *encoded) {
-  dw_put(key, encoded->bytes, encoded->length, content_type_of(encoded));
+void save_after_printing(const char *key, const buffer *encoded, const char *content_type) {
+  fflush(stdout);
+  dw_put(key, encoded->bytes, encoded->length, content_type);
 }
+
+void save_media(const char *key, const buffer *encoded) { save_after_printing(key, encoded, content_type_of(encoded)); }

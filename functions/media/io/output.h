@@ -10,5 +10,8 @@ const char *content_type_of(const buffer *encoded);
 // It changes nothing.
 void require_writable(const char *key);
 
-// Writes an encoded picture or sound with the content type of its bytes, whatever the object's name suggests.
+// Print the result first. The limit on output is then met before the object is written.
+void save_after_printing(const char *key, const buffer *encoded, const char *content_type);
+
+// Saves an encoded picture or sound with the content type of its bytes, whatever the object's name suggests.
 void save_media(const char *key, const buffer *encoded);

@@ -23,7 +23,7 @@ public record InputLook(Kind kind, String pointer) {
         OUTLINE,
         /** What follows the last dot in the last part of a path. */
         EXTENSION,
-        /** Whether a string has the form BUCKET/KEY. The answer is empty if it has, and absent otherwise. */
+        /** Whether a string is BUCKET/KEY, and not too long. The answer is empty if so, and absent otherwise. */
         IS_OBJECT_NAME,
         /** A number that two strings of the arguments have in common if, and only if, they are equal. */
         IDENTITY,

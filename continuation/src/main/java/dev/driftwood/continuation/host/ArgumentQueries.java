@@ -1,5 +1,7 @@
 package dev.driftwood.continuation.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -14,6 +16,7 @@ import java.util.Optional;
 /** Answers looks at JSON arguments. It builds no tree, so large arguments cost no memory beyond the answer. */
 public final class ArgumentQueries {
     private static final JsonFactory JSON = new JsonFactory();
+    private static final int MAX_BYTES_AFTER_BUCKET = 1024;
 
     private ArgumentQueries() {}
 
@@ -65,7 +68,10 @@ public final class ArgumentQueries {
 
     private static boolean isObjectName(String name) {
         int slash = name.indexOf('/');
-        return slash > 0 && slash < name.length() - 1;
+        return slash > 0
+                && slash < name.length() - 1
+                && name.getBytes(UTF_8).length <= SdkCalls.MAX_KEY_BYTES
+                && name.substring(slash + 1).getBytes(UTF_8).length <= MAX_BYTES_AFTER_BUCKET;
     }
 
     /** Leaves the parser at the first token of the value. Of two members with one name, the first counts. */

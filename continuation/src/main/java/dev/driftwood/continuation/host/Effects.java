@@ -52,9 +52,7 @@ final class Effects {
     }
 
     void countTasks(int effects) {
-        if (effects > limits.effects() - performed) {
-            throw tooManyEffects();
-        }
+        requireMore(effects);
         performed += effects;
     }
 
@@ -76,7 +74,7 @@ final class Effects {
     /** As {@link #perform}, but a rejection is returned, and does not end the function. */
     Answer attempt(Effect effect) {
         if (arrived == null) {
-            requireAnotherEffect();
+            requireMore(1);
             if (effect instanceof Effect.Mutation) {
                 requireWritable(0);
             }
@@ -103,7 +101,7 @@ final class Effects {
     /** The effect is built only once it is paid for, because that copies its bytes. */
     Answer mutate(long bytes, Supplier<Effect.Mutation> mutation) {
         if (arrived == null) {
-            requireAnotherEffect();
+            requireMore(1);
             requireWritable(bytes);
             reservation.takeOnHeap(bytes);
         }
@@ -124,14 +122,10 @@ final class Effects {
         }
     }
 
-    private void requireAnotherEffect() {
-        if (performed >= limits.effects()) {
-            throw tooManyEffects();
+    void requireMore(long effects) {
+        if (effects > limits.effects() - performed) {
+            throw new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
         }
-    }
-
-    private Failure tooManyEffects() {
-        return new Failure(Failed.EFFECT_LIMIT, "it performs more than " + limits.effects() + " effects");
     }
 
     private Answer answerTo(Effect effect) {

@@ -231,6 +231,7 @@ final class SdkCalls {
 
     static long requireRoom(Environment environment, Arguments call) {
         environment.effects.requireWritable(call.i64(0));
+        environment.effects.requireMore(call.u32(1));
         return DONE;
     }
 

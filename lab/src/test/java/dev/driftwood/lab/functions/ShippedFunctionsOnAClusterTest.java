@@ -14,7 +14,6 @@ import dev.driftwood.lab.media.Job;
 import dev.driftwood.lab.media.References;
 import dev.driftwood.lab.media.Request;
 import dev.driftwood.lab.media.Samples;
-import dev.driftwood.testing.ExpectedToFail;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
@@ -120,7 +119,8 @@ class ShippedFunctionsOnAClusterTest {
     @CsvSource({
         "'', missing/second.png, rejected",
         "?read=*&write=out/kept/, out/elsewhere.png, rejected",
-        "?written_bytes=2000, out/kept/second.png, write_limit"
+        "?written_bytes=2000, out/kept/second.png, write_limit",
+        "?output_bytes=20, out/kept/second.png, output_limit"
     })
     void aThumbnailThatCannotSaveEveryRenditionSavesNone(String deployment, String second, String code) {
         byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/thumbnail.wasm"));
@@ -137,9 +137,6 @@ class ShippedFunctionsOnAClusterTest {
 
     /** Each limit is tried, up to the first that is enough. */
     @Test
-    @ExpectedToFail(
-            issue = "A limit on effects can end a thumbnail between two of its writes",
-            with = "out/limited.jpg")
     void aThumbnailThatReachesItsLimitOnEffectsSavesNothing() {
         byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/thumbnail.wasm"));
         for (int effects = 1; ; effects++) {
@@ -153,6 +150,37 @@ class ShippedFunctionsOnAClusterTest {
             }
             assertThat(reply.errorCode()).isEqualTo("effect_limit");
             assertThat(reply.writes()).extracting(InvocationReply.Write::key).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("mediaJobs")
+    void aFunctionThatCannotPrintItsResultSavesNothing(Job job) {
+        byte[] wasm = Folders.readBytes(Checkout.root().resolve("build/functions/" + job.function() + ".wasm"));
+        client.send("PUT", "/v1/functions/quiet?output_bytes=4", BodyPublishers.ofByteArray(wasm))
+                .orThrow();
+
+        var reply = client.invoke("quiet", job.to("out/unprinted", 0).arguments());
+
+        assertThat(reply.errorCode()).as(reply.toString()).isEqualTo("output_limit");
+        assertThat(reply.writes()).isEmpty();
+    }
+
+    /** Each of these letters has two bytes. */
+    @Test
+    void aKeyThatIsTooLongIsABadArgument() {
+        String longest = "out/" + "é".repeat(512);
+        succeed("thumbnail", twoRenditions("out/one.jpg", longest));
+        succeed("sample", Map.of("source", longest, "offset", 0, "length", 1));
+        for (String key : List.of(longest + "x", longest + longest, "b".repeat(1100) + "/x")) {
+            assertThat(List.of(
+                            client.invoke("thumbnail", twoRenditions("out/one.jpg", key)),
+                            client.invoke("sample", Map.of("source", key, "offset", 0, "length", 1)),
+                            client.invoke("append", Map.of("key", key, "line", "one"))))
+                    .allSatisfy(reply -> {
+                        assertThat(reply.errorCode()).as(reply.toString()).isEqualTo("bad_arguments");
+                        assertThat(reply.writes()).isEmpty();
+                    });
         }
     }
 
