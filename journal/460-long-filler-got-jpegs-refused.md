@@ -20,9 +20,11 @@ When bytes are left over, `jpeg_check_scans` reads the scans of any Huffman-code
 
 Once the picture is whole, no further marker is read.
 
-**Still open: arithmetic JPEGs, for which we see no safe fix.** The encoder leaves out the zeros that its scan would end in, and the decoder reads the
+**Still open: arithmetic JPEGs, for which no fix is possible.** The encoder leaves out the zeros that its scan would end in, and the decoder reads the
 filler in their place. With text as filler, `djpeg` gave another picture for 3 of 20 pictures, and for 20 of 20 that had a white margin at the bottom, where
 6 to 18% of the samples changed. Nothing marks where the filler begins, and a garbled scan that ends early leaves the same kind of bytes. `djpeg` warns of it.
+Cut such a file where the decoder stopped, and it is a valid file of the changed picture, which `djpeg -strict` accepts. So the same bytes are two different pictures, each with filler, and any answer
+is wrong for one of them. `anArithmeticJpegWhosePictureIsChangedByFillerFails` builds that pair. The standard allows no filler, so no valid file is refused. Short filler changed pictures too, and is [now refused as well](461-garbled-jpegs-passed-for-ones-with-filler.md).
 
 ## Test
 

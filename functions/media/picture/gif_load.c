@@ -37,11 +37,11 @@ static gif gif_open(reader *source) {
 }
 
 // Each block begins with its length.
-static void read_extension(gif *self) {
+static int read_extension(gif *self) {
   int kind;
   GifByteType *block;
   check(self, DGifGetExtension(self->file, &kind, &block));
-  if (block == NULL) return;
+  if (block == NULL) return kind;
   if (kind == GRAPHICS_EXT_FUNC_CODE) DGifExtensionToGCB(block[0], block + 1, &self->control);
   bool has_repeats = kind == APPLICATION_EXT_FUNC_CODE && block[0] == 11 && memcmp(block + 1, "NETSCAPE2.0", 11) == 0;
   while (check(self, DGifGetExtensionNext(self->file, &block)), block != NULL) {
@@ -49,16 +49,18 @@ static void read_extension(gif *self) {
     int repeats = little16(block + 2);
     self->plays = repeats == 0 ? 0 : repeats + 1;
   }
+  return kind;
 }
 
-// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file.
-static bool next_frame(gif *self) {
+// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file. If a frame is
+// announced and does not come, that matters only to a caller who `wants_all`.
+static bool next_frame(gif *self, bool wants_all) {
   self->control = (GraphicsControlBlock){.TransparentColor = NO_TRANSPARENT_COLOR};
-  while (self->frames == 0 || self->source->position < self->source->size) {
+  for (bool awaits_frame = self->frames == 0; awaits_frame || self->source->position < self->source->size;) {
     GifRecordType record;
     check(self, DGifGetRecordType(self->file, &record));
     if (record == TERMINATE_RECORD_TYPE) break;
-    if (record == EXTENSION_RECORD_TYPE) read_extension(self);
+    if (record == EXTENSION_RECORD_TYPE) awaits_frame |= read_extension(self) == GRAPHICS_EXT_FUNC_CODE && wants_all;
     if (record != IMAGE_DESC_RECORD_TYPE) continue;
     check(self, DGifGetImageHeader(self->file));
     self->frames++;
@@ -79,7 +81,7 @@ picture_header gif_probe(reader *source) {
   gif self = gif_open(source);
   picture_header header = {"gif", self.file->SWidth, self.file->SHeight, .frames = 0};
   const GifImageDesc *frame = &self.file->Image;
-  while (next_frame(&self)) {
+  while (next_frame(&self, false)) {
     // As in browsers, the canvas grows to hold the first frame, and later frames are cut to it.
     if (self.frames == 1) {
       header.width = larger(header.width, frame->Left + frame->Width);
@@ -148,7 +150,7 @@ void gif_load(reader *source, decoding *decoding) {
   size_t bytes = (size_t)header.width * header.height * RGBA;
   picture canvas = {header.width, header.height, RGBA, dw_alloc(bytes)};
   gif self = gif_open(source);
-  for (bool wanted = true; wanted && next_frame(&self);) {
+  for (bool wanted = true; wanted && next_frame(&self, true);) {
     int disposal = self.control.DisposalMode;
     uint8_t *before = disposal == DISPOSE_PREVIOUS ? memcpy(allocate(bytes, 1), canvas.pixels, bytes) : NULL;
     draw_frame(&self, &canvas);

@@ -11,8 +11,10 @@ static inline int neighbour(int at, int shift, int length) {
   return (beside < 0 || beside >= length ? at : beside) >> shift;
 }
 
-static inline float blend(const uint8_t *row, int near, int far) {
-  return 0.75f * little16(row + 2 * near) + 0.25f * little16(row + 2 * far);
+static inline uint32_t sample_at(const uint8_t *row, int x, int bits) { return bits > 8 ? little16(row + 2 * x) : row[x]; }
+
+static inline float blend(const uint8_t *row, int near, int far, int bits) {
+  return 0.75f * sample_at(row, near, bits) + 0.25f * sample_at(row, far, bits);
 }
 
 static inline uint16_t deep_sample(float level) { return level < 0 ? 0 : level > 1 ? DEEP_WHITE : level * DEEP_WHITE + 0.5f; }
@@ -26,11 +28,11 @@ void tile_deep_row(const tile *self, colour_standard standard, int y, int width,
   float red = standard.red, blue = standard.blue, grey = NO_COLOUR << extra_bits;
   int far_y = neighbour(y, y_shift, height);
   for (int x = 0; x < width; x++, to += RGBA) {
-    float luma = (little16(self->planes[0] + y * self->strides[0] + 2 * x) - black) * gain, colours[] = {grey, grey};
+    float luma = (sample_at(self->planes[0] + y * self->strides[0], x, format->bits) - black) * gain, colours[] = {grey, grey};
     for (int plane = 1, far_x = neighbour(x, x_shift, width); plane < format->planes; plane++) {
       const uint8_t *samples = self->planes[plane];
-      colours[plane - 1] = 0.75f * blend(samples + (y >> y_shift) * self->strides[plane], x >> x_shift, far_x) +
-                           0.25f * blend(samples + far_y * self->strides[plane], x >> x_shift, far_x);
+      colours[plane - 1] = 0.75f * blend(samples + (y >> y_shift) * self->strides[plane], x >> x_shift, far_x, format->bits) +
+                           0.25f * blend(samples + far_y * self->strides[plane], x >> x_shift, far_x, format->bits);
     }
     float r, g = luma, b;
     if (red == 0) {

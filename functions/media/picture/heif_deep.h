@@ -1,4 +1,4 @@
-// Turns a tile of more than 8 bits to RGB without losing any of them.
+// Turns a tile to RGB without losing any of its bits.
 #pragma once
 
 #include "picture/heif_tile.h"

@@ -21,8 +21,8 @@ enum {
 enum { MATRIX_FROM_PRIMARIES = 12, BT2020_PRIMARIES = 9, DISPLAY_P3_PRIMARIES = 12 };
 enum { LIMITED_BLACK = 16, LIMITED_LEVELS = 219, NO_COLOUR = 128 };
 
-// One row of tiles, with samples of 8 bits. If those would be too few for its curve, it is converted as it is decoded,
-// and its only plane is of RGBA.
+// One row of tiles, with samples of 8 bits. If those would be too few for its curve, or its planes cannot be premultiplied,
+// it is converted as it is decoded, and its only plane is of RGBA.
 typedef struct {
   heif_file *file;
   const heif_item *item;
@@ -31,7 +31,7 @@ typedef struct {
   tile_format format;  // Of the first tile.
   picture planes[RGB];
   colour_transform *colours;
-  bool is_deep;
+  bool shrinks_much, is_deep, is_converted;
   const picture *alpha;  // NULL if this is the band of the alpha plane itself, which has no colours.
   int top, rows;  // In pixels of the picture.
 } band;
@@ -43,7 +43,7 @@ static int shift_up(int length, int shift) { return (length + shift) >> shift; }
 
 static band band_open(heif_file *file, const heif_item *item, const picture *alpha, bool shrinks_much) {
   require_decodable_size(file->source, item->width, item->height, MAX_FULLY_DECODED_PIXELS);
-  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .alpha = alpha};
+  band self = {file, item, heif_grid_of(file, item), tile_decoder_new(file, shrinks_much), .shrinks_much = shrinks_much, .alpha = alpha};
   const heif_item *tile = self.grid.tiles[0];
   require_decodable_size(file->source, tile->width, tile->height, MAX_FULLY_DECODED_PIXELS);
   require_decodable_size(file->source, tile->width * self.grid.columns, tile->height * self.grid.rows,
@@ -102,8 +102,12 @@ static void band_take_format(band *self, tile_format format) {
   if (format.planes > 1 && splits_colour) heif_fail(self->file->source, "its tiles have an odd size");
   if (self->alpha != NULL) self->colours = transform_of(self);
   self->is_deep = format.bits > 8 && colour_transform_needs_depth(self->colours);
-  if (self->is_deep) self->planes[0] = picture_new(self->item->width, first->height, RGBA);
-  for (int plane = 0; !self->is_deep && plane < format.planes; plane++) {
+  // A sample of colour that lies under both opaque and clear pixels would fade, and leave a grey edge.
+  bool has_edges = self->alpha != NULL && self->alpha->pixels != NULL && !self->item->is_premultiplied && format.planes > 1 &&
+                   format.chroma_x_shift && !self->shrinks_much;
+  self->is_converted = self->is_deep || has_edges;
+  if (self->is_converted) self->planes[0] = picture_new(self->item->width, first->height, RGBA);
+  for (int plane = 0; !self->is_converted && plane < format.planes; plane++) {
     self->planes[plane] = picture_new(shift_up(self->item->width, x_shift(self, plane)),
                                       shift_up(first->height, y_shift(self, plane)), GREY);
   }
@@ -138,7 +142,7 @@ static void band_draw_deep(band *self, const tile *tile, int left, int width) {
       row[x * RGBA + RGB] = picture_row(self->alpha, self->top + y)[left + x] * (DEEP_WHITE / 255);
     }
     if (self->item->is_premultiplied) unpremultiply_deep(row, width);
-    narrow_pixels(self->colours, row, picture_row(&self->planes[0], y) + left * RGBA, width);
+    narrow_pixels(self->is_deep ? self->colours : NULL, row, picture_row(&self->planes[0], y) + left * RGBA, width);
   }
   free(row);
 }
@@ -146,7 +150,7 @@ static void band_draw_deep(band *self, const tile *tile, int left, int width) {
 static void require_same_format(const band *self, const tile_format *format) {
   const tile_format *first = &self->format;
   if (format->planes != first->planes || format->chroma_x_shift != first->chroma_x_shift ||
-      format->chroma_y_shift != first->chroma_y_shift || (self->is_deep && format->bits != first->bits)) {
+      format->chroma_y_shift != first->chroma_y_shift || (self->is_converted && format->bits != first->bits)) {
     heif_fail(self->file->source, "its tiles differ in format");
   }
 }
@@ -161,7 +165,7 @@ static bool band_next(band *self) {
     tile tile = tile_decode(self->decoder, self->grid.tiles[self->top / height * self->grid.columns + column]);
     if (self->format.planes == 0) band_take_format(self, tile.format);
     require_same_format(self, &tile.format);
-    (self->is_deep ? band_draw_deep : band_draw)(self, &tile, column * width,
+    (self->is_converted ? band_draw_deep : band_draw)(self, &tile, column * width,
                                                  smaller(width, self->item->width - column * width));
   }
   return true;
@@ -219,7 +223,6 @@ static void push_band(band *band, decoding *decoding, colour_standard standard, 
 
 static void push_planes(band *band, decoding *decoding, const picture *alpha) {
   colour_standard standard = standard_of(band);
-  decoding_set_colours(decoding, band->colours);
   expect_planes(band, decoding, standard, alpha->pixels != NULL);
   do push_band(band, decoding, standard, alpha);
   while (band_next(band));
@@ -243,7 +246,8 @@ void heif_load(reader *source, decoding *decoding) {
   demand wanted = decoding_demand(decoding, 0);
   band band = band_open(&file, file.primary, &alpha, fmax(wanted.x_scale, wanted.y_scale) <= SCALE_THAT_HIDES_BLOCKS);
   band_next(&band);
-  if (band.is_deep) {
+  if (!band.is_deep) decoding_set_colours(decoding, band.colours);
+  if (band.is_converted) {
     push_converted(&band, decoding);
   } else {
     push_planes(&band, decoding, &alpha);

@@ -2,6 +2,7 @@
 
 #include <dav1d/dav1d.h>
 #include <libavutil/pixdesc.h>
+#include <zlib.h>
 
 #include "io/ffmpeg.h"
 
@@ -10,6 +11,9 @@ enum { MAX_PADDING = 128 };
 
 // Several tiles may name the same bytes, so a small file could otherwise have gigabytes parsed.
 enum { MAX_READS_OF_A_BYTE = 4, SPARE_BYTES = 1 << 20 };
+
+// The decoder of AV1 looks so far beyond the codes that it needs.
+enum { AV1_LOOKAHEAD_BYTES = 2 };
 
 struct tile_decoder {
   heif_file *file;
@@ -136,6 +140,31 @@ static tile decode_av1(tile_decoder *self, const heif_item *item) {
   };
 }
 
+static uLong checksum_of(tile self) {
+  uLong sum = 0;
+  for (int plane = 0; plane < self.format.planes; plane++) {
+    int x_shift = plane > 0 && self.format.chroma_x_shift, y_shift = plane > 0 && self.format.chroma_y_shift;
+    for (int y = 0; y < self.height >> y_shift; y++) {
+      sum = crc32(sum, self.planes[plane] + y * self.strides[plane], (self.width >> x_shift) * (self.format.bits > 8 ? 2 : 1));
+    }
+  }
+  return sum;
+}
+
+// Zeros are valid codes, so a copy that was interrupted decodes without an error. But AV1 ends its codes with a set bit.
+// Zeros after that are padding, which can be changed without changing the picture.
+static tile decode_whole_av1(tile_decoder *self, const heif_item *item) {
+  size_t zeros = 0;
+  while (zeros < self->data.length && self->data.bytes[self->data.length - zeros - 1] == 0) zeros++;
+  if (zeros <= AV1_LOOKAHEAD_BYTES) return decode_av1(self, item);
+  uLong checksum = checksum_of(decode_av1(self, item));
+  zeros -= AV1_LOOKAHEAD_BYTES;
+  memset(self->data.bytes + self->data.length - zeros, 0xA5, zeros);
+  tile result = decode_av1(self, item);
+  if (checksum_of(result) != checksum) heif_fail(self->file->source, "a tile runs into zeros");
+  return result;
+}
+
 tile tile_decode(tile_decoder *self, const heif_item *item) {
   const reader *source = self->file->source;
   bool is_av1 = strcmp(item->type, "av01") == 0;
@@ -149,7 +178,7 @@ tile tile_decode(tile_decoder *self, const heif_item *item) {
   if (self->bytes_decoded > MAX_READS_OF_A_BYTE * source->size + SPARE_BYTES) {
     dw_fail("too_large", "%s is too large: its tiles name the same bytes again and again", source->key);
   }
-  tile result = is_av1 ? decode_av1(self, item) : decode_hevc(self, item);
+  tile result = is_av1 ? decode_whole_av1(self, item) : decode_hevc(self, item);
   if (result.width < (int)item->width || result.height < (int)item->height) {
     heif_fail(source, "a tile is smaller than it claims");
   }

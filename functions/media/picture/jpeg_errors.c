@@ -30,7 +30,8 @@ static bool is_harmless(j_common_ptr codec) {
     case JWRN_BOGUS_ICC:
     case JWRN_JFIF_MAJOR:
     case JWRN_NOT_SEQUENTIAL: return true;
-    case JWRN_EXTRANEOUS_DATA: return is_among_headers || warning->msg_parm.i[0] <= MAX_STRAY_BYTES;
+    case JWRN_EXTRANEOUS_DATA:
+      return is_among_headers || (!((j_decompress_ptr)codec)->arith_code && warning->msg_parm.i[0] <= MAX_STRAY_BYTES);
     default: return false;
   }
 }
@@ -38,6 +39,7 @@ static bool is_harmless(j_common_ptr codec) {
 // libjpeg merely warns of damaged data, and paints it grey. That would be a wrong answer.
 static void on_message(j_common_ptr codec, int level) {
   if (level < 0 && !is_harmless(codec)) on_error(codec);
+  codec->err->num_warnings += level < 0;
 }
 
 struct jpeg_error_mgr *jpeg_errors_init(jpeg_errors *self, const char *subject) {

@@ -63,7 +63,8 @@ static bool decode_plain(jpeg_file *file, const reader *source, decoding *decodi
   jpeg_components_init(scan->components, jpeg, decoding, reads_all);
   if (!jpeg->progressive_mode) jpeg_read_sequential(scan, decoding);
   bool is_done = !jpeg->progressive_mode || jpeg_read_progressive(scan, decoding);
-  file->input.is_in_doubt = jpeg->progressive_mode && scan->has_long_filler;
+  file->input.is_in_doubt = jpeg->progressive_mode ? scan->has_long_filler || scan->has_had_filler
+                                                   : jpeg->restart_interval > 0 && scan->has_had_filler;
   jpeg_components_free(scan->components, jpeg->num_components);
   free(scan);
   return is_done;
@@ -127,6 +128,8 @@ void jpeg_load(reader *source, decoding *decoding) {
   decoding_set_colours(decoding, transform_of(jpeg, source));
   if (!jpeg_is_plain_sequential(jpeg) && !jpeg_is_plain_progressive(jpeg)) {
     decode_rare(jpeg, source, decoding);
+    // libjpeg itself passes over what comes before a restart marker.
+    file.input.is_in_doubt |= !jpeg->arith_code && jpeg->restart_interval > 0 && jpeg->err->num_warnings > 0;
   } else if (!decode_plain(&file, source, decoding, false)) {
     jpeg_destroy_decompress(jpeg);
     source->position = 0;

@@ -246,8 +246,9 @@ static int read_scan(jpeg_scan *scan, unit_reader *read) {
   int across = jpeg->comps_in_scan == 1 ? 1 : first->h_samp_factor, down = jpeg->comps_in_scan == 1 ? 1 : first->v_samp_factor;
   scan->units_across = (first->width_in_blocks + across - 1) / across;
   scan->units_down = (first->height_in_blocks + down - 1) / down;
+  scan->read_rest = jpeg->Ah == 0 ? pass_units : NULL;
   for (int row = 0; row < scan->units_down; row++) jpeg_scan_read_row(scan, row, read);
-  return jpeg_scan_finish(scan, jpeg->Ah == 0 ? pass_units : NULL);
+  return jpeg_scan_finish(scan);
 }
 
 // Once every bit of every coefficient has come, it does not matter what follows.

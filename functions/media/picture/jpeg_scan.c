@@ -96,16 +96,34 @@ static int next_segment(jpeg_scan *self) {
   return marker;
 }
 
+// A decoder that has passed through damage soon falls into step with the codes again, but has miscounted the units.
+// What is left over then is the true end of the scan: whole units, and then padding. A camera's filler is not.
+static bool rest_is_picture(jpeg_scan *self) {
+  while (self->read_rest != NULL) {
+    hold_a_unit(self);
+    self->empty_blocks = 0;
+    if (self->read_rest(self, NO_ROW, 0, 1) < 0 || has_overrun(self)) return false;
+    if (jpeg_scan_is_at_end(self)) return true;
+  }
+  return false;
+}
+
 // A few bytes are filler if they follow padding. Some encoders write out a whole word, whatever its last bits hold.
-static bool is_stray(const jpeg_scan *self) {
+static bool is_stray(jpeg_scan *self) {
   size_t left = bytes_left(self);
   if (left > MAX_STRAY_BYTES) return false;
-  return left < sizeof(uint64_t) || is_at_padding(self) || are_zeros(self->bytes + self->length - left, left);
+  if (are_zeros(self->bytes + self->length - left, left)) return true;
+  if (left >= sizeof(uint64_t) && !is_at_padding(self)) return false;
+  // An encoder that leaves filler before every marker would sooner or later leave whole units by chance.
+  bool is_habit = self->has_had_filler;
+  self->has_had_filler = true;
+  return is_habit || (!self->has_needless_code && !rest_is_picture(self));
 }
 
 static void restart(jpeg_scan *self, int number) {
   hold_a_unit(self);
-  if (!is_stray(self)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, bytes_left(self), self->marker);
+  size_t left = bytes_left(self);
+  if (!is_stray(self)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
   int marker = next_segment(self);
   if (marker == END_OF_FILE) reader_fail_truncated(self->source);
   if (marker != JPEG_RST0 + number) ERREXIT2(self->jpeg, JWRN_MUST_RESYNC, marker, number);
@@ -125,17 +143,6 @@ void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read) {
       if (x < 0) ERREXIT(self->jpeg, JWRN_HUFF_BAD_CODE);
       if (has_overrun(self)) ERREXIT(self->jpeg, JWRN_HIT_MARKER);
     }
-  }
-}
-
-// A decoder that has passed through damage soon falls into step with the codes again, but has miscounted the units.
-// What is left over then is the true end of the scan: whole units, and then padding. A camera's filler is not.
-static bool rest_is_picture(jpeg_scan *self, unit_reader *read) {
-  for (;;) {
-    hold_a_unit(self);
-    self->empty_blocks = 0;
-    if (read(self, NO_ROW, 0, 1) < 0 || has_overrun(self)) return false;
-    if (jpeg_scan_is_at_end(self)) return true;
   }
 }
 
@@ -160,7 +167,7 @@ static bool ends_like_the_rest(const jpeg_scan *self) {
 }
 
 // Whether what is left of the segment was put there after a whole scan.
-static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
+static bool rest_is_filler(jpeg_scan *self) {
   size_t left = bytes_left(self);
   if (left == 0) return self->marker != END_OF_FILE || !ends_in_zeros(self) || is_at_padding(self);
   if (ends_in_zeros(self)) return false;
@@ -173,13 +180,13 @@ static bool rest_is_filler(jpeg_scan *self, unit_reader *read) {
   if (left <= MAX_STRAY_BYTES && is_marker_usual) return is_stray(self);
   self->has_long_filler = left > MAX_STRAY_BYTES;
   if (!is_at_padding(self) || self->has_needless_code || ends_like_the_rest(self)) return false;
-  return read == NULL || !rest_is_picture(self, read);
+  return !rest_is_picture(self);
 }
 
-int jpeg_scan_finish(jpeg_scan *self, unit_reader *read) {
+int jpeg_scan_finish(jpeg_scan *self) {
   hold_a_unit(self);
   size_t left = bytes_left(self);
-  if (!rest_is_filler(self, read)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
+  if (!rest_is_filler(self)) ERREXIT2(self->jpeg, JWRN_EXTRANEOUS_DATA, left, self->marker);
   return next_segment(self);
 }
 

@@ -16,15 +16,25 @@ enum { END_OF_FILE = -1 };
 // The row of units that lie beyond the picture.
 enum { NO_ROW = -1 };
 
-typedef struct {
+typedef struct jpeg_scan jpeg_scan;
+
+// Reads the units of `row` from `first` towards `end`, up to jpeg_scan_last_start. Returns the next one, or -1
+// at a code that cannot be right. It must call nothing that may pause, which would slow it down with the means to.
+typedef int unit_reader(jpeg_scan *self, int row, int first, int end);
+
+struct jpeg_scan {
   j_decompress_ptr jpeg;
   const reader *source;
   int units_across, units_down;
+  // Reads what is left over in a segment, to tell filler from damage. It is NULL while that would change the picture, and
+  // for a scan whose codes depend on the blocks that they belong to.
+  unit_reader *read_rest;
 
   // The scan's bytes up to the next marker, a chunk at a time, and without their escapes.
   size_t used_bits, length;
   int marker;  // Zero until the chunk reaches it.
   bool may_have_hole;  // Whether units were read from a long run of zeros.
+  bool has_had_filler;   // A few bytes of it, after any segment.
   bool has_long_filler;  // After the latest scan.
   uint8_t bytes[CHUNK_BYTES + MAX_UNIT_BYTES];
 
@@ -34,11 +44,7 @@ typedef struct {
   bool run_could_go_on, has_needless_code;  // Only jpeg_check_scans looks for these.
 
   jpeg_component components[RGB];
-} jpeg_scan;
-
-// Reads the units of `row` from `first` towards `end`, up to jpeg_scan_last_start. Returns the next one, or -1
-// at a code that cannot be right. It must call nothing that may pause, which would slow it down with the means to.
-typedef int unit_reader(jpeg_scan *self, int row, int first, int end);
+};
 
 static inline bits jpeg_scan_borrow_bits(const jpeg_scan *self) {
   bits in = {.next = self->bytes + self->used_bits / 8};
@@ -63,9 +69,8 @@ bool jpeg_scan_is_at_end(const jpeg_scan *self);
 void jpeg_scan_read_row(jpeg_scan *self, int row, unit_reader *read);
 
 // Ends a scan whose rows have all been read, and returns the marker that follows it. Damage often shows only as bytes
-// that are left over here, but some cameras leave bytes too. `read` helps to tell them apart. It is NULL for a
-// scan whose codes depend on the blocks that they belong to.
-int jpeg_scan_finish(jpeg_scan *self, unit_reader *read);
+// that are left over here, but some cameras leave bytes too.
+int jpeg_scan_finish(jpeg_scan *self);
 
 // Passes over a whole scan, and returns the marker that follows it. Sets `is_in_doubt` if the scan may not be whole.
 int jpeg_scan_skip(jpeg_scan *self, bool *is_in_doubt);

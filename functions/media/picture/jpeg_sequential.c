@@ -145,7 +145,8 @@ void jpeg_read_sequential(jpeg_scan *scan, decoding *decoding) {
       jpeg_component_push(component, row, decoding);
     }
   }
-  jpeg_scan_finish(scan, read_averages);
+  scan->read_rest = read_averages;
+  jpeg_scan_finish(scan);
   // Zeros do not travel.
   memset(&brightness_codes, 0, sizeof brightness_codes);
   memset(&colour_codes, 0, sizeof colour_codes);

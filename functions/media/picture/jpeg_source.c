@@ -107,15 +107,16 @@ static bool follows_zeros(reader *source, int count) {
 static int pass_filler(j_decompress_ptr jpeg) {
   reader *source = source_of(jpeg)->reader;
   bool ends_in_zeros = !jpeg->arith_code && follows_zeros(source, HUFFMAN_LOOKAHEAD_BYTES + SUSPICIOUS_ZERO_BYTES);
-  // Before the last scan, long filler may be a scan that has lost its marker. An arithmetic decoder reads on into it, in
-  // place of the zeros that the encoder left out, and so gives another picture.
-  bool only_zeros = true, may_be_long = !jpeg->arith_code && are_all_scans_read(jpeg);
+  // Before the last scan, long filler may be a scan that has lost its marker. An arithmetic decoder reads on into any, in
+  // place of the zeros that the encoder left out, and so even one byte may give another picture.
+  unsigned most = jpeg->arith_code ? 0 : are_all_scans_read(jpeg) ? UINT32_MAX : MAX_STRAY_BYTES;
+  bool only_zeros = true;
   for (unsigned left = 1;; left++) {
     int byte = next_byte(source), marker = byte == ESCAPE ? after_escape(source) : byte == NO_MORE_BYTES ? byte : 0;
     if (marker != 0) return marker;
     only_zeros &= byte == 0;
-    if (ends_in_zeros || (!only_zeros && left > MAX_STRAY_BYTES && !may_be_long)) ERREXIT2(jpeg, JWRN_EXTRANEOUS_DATA, left, 0);
-    source_of(jpeg)->is_in_doubt |= !jpeg->arith_code && !only_zeros;
+    if (ends_in_zeros || (!only_zeros && left > most)) ERREXIT2(jpeg, JWRN_EXTRANEOUS_DATA, left, 0);
+    source_of(jpeg)->is_in_doubt |= !only_zeros;
   }
 }
 

@@ -2,14 +2,46 @@
 #include <spng.h>
 #include <stdlib.h>
 
+#include "io/bytes.h"
 #include "picture/decoding.h"
 #include "picture/exif.h"
 
-// Text and colour profiles are compressed, so a small file could claim gigabytes of them.
+// Colour profiles are compressed, so a small file could claim gigabytes of one.
 enum { MAX_METADATA_BYTES = 16 << 20 };
 
-static int read_input(spng_ctx *png, void *source, void *to, size_t count) {
+//   file   signature (8) | IHDR (25) | more chunks
+//   chunk  size (4) | name (4), in lower case at first if a decoder may do without it | data | checksum (4)
+enum { FIRST_CHUNK_END = 33, CHUNK_HEADER_BYTES = 8, CHECKSUM_BYTES = 4 };
+
+typedef struct {
+  reader *source;
+  int64_t chunk_end;
+  bool has_met_pixels, has_all_pixels;
+} png_input;
+
+static bool is_needed(const uint8_t *name, uint32_t size) {
+  if (name[0] < 'a') return true;
+  return size > 0 && (memcmp(name, "tRNS", 4) == 0 || memcmp(name, "iCCP", 4) == 0 || memcmp(name, "eXIf", 4) == 0);
+}
+
+// Goes to the next chunk that we need. libspng would keep all text, and give up on a picture that has much of it.
+static void find_chunk(png_input *self) {
+  for (uint8_t header[CHUNK_HEADER_BYTES];; self->source->position = self->chunk_end) {
+    reader_read_exactly(self->source, header, sizeof header);
+    self->chunk_end = self->source->position + big32(header) + CHECKSUM_BYTES;
+    self->has_met_pixels |= memcmp(header + 4, "IDAT", 4) == 0;
+    if (self->has_met_pixels || is_needed(header + 4, big32(header))) break;
+  }
+  self->source->position -= CHUNK_HEADER_BYTES;
+}
+
+static int read_input(spng_ctx *png, void *input, void *to, size_t count) {
   (void)png;
+  png_input *self = input;
+  reader *source = self->source;
+  if (self->has_all_pixels && source->position >= self->chunk_end) return SPNG_IO_EOF;
+  if (self->has_all_pixels) return reader_read(source, to, count) == count ? SPNG_OK : SPNG_IO_EOF;
+  if (source->position == self->chunk_end) find_chunk(self);
   reader_read_exactly(source, to, count);
   return SPNG_OK;
 }
@@ -29,10 +61,12 @@ static bool is_grey(const struct spng_ihdr *header) {
   return header->color_type == SPNG_COLOR_TYPE_GRAYSCALE || header->color_type == SPNG_COLOR_TYPE_GRAYSCALE_ALPHA;
 }
 
-static spng_ctx *open_png(reader *source, struct spng_ihdr *stored, picture_header *header) {
+// The input must outlive the result.
+static spng_ctx *open_png(reader *source, png_input *input, struct spng_ihdr *stored, picture_header *header) {
+  *input = (png_input){source, .chunk_end = FIRST_CHUNK_END};
   spng_ctx *png = spng_ctx_new(0);
   spng_set_chunk_limits(png, MAX_METADATA_BYTES, MAX_METADATA_BYTES);
-  check(source, spng_set_png_stream(png, read_input, source));
+  check(source, spng_set_png_stream(png, read_input, input));
   check(source, spng_get_ihdr(png, stored));
   struct spng_trns transparent_colours;
   *header = (picture_header){
@@ -50,7 +84,8 @@ static spng_ctx *open_png(reader *source, struct spng_ihdr *stored, picture_head
 picture_header png_probe(reader *source) {
   struct spng_ihdr stored;
   picture_header header;
-  spng_ctx_free(open_png(source, &stored, &header));
+  png_input input;
+  spng_ctx_free(open_png(source, &input, &stored, &header));
   return header;
 }
 
@@ -63,7 +98,8 @@ static colour_transform *transform_of(spng_ctx *png, const struct spng_ihdr *sto
 void png_load(reader *source, decoding *decoding) {
   struct spng_ihdr stored;
   picture_header header;
-  spng_ctx *png = open_png(source, &stored, &header);
+  png_input input;
+  spng_ctx *png = open_png(source, &input, &stored, &header);
   decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
   colour_transform *colours = transform_of(png, &stored);
   bool is_deep = stored.bit_depth > 8 && colour_transform_needs_depth(colours);
@@ -88,6 +124,9 @@ void png_load(reader *source, decoding *decoding) {
     }
     decoding_push(decoding, 0, is_deep ? narrowed : row);
   }
+  // libspng looks at a chunk's checksum only on its way to the next. We let it get no further.
+  input.has_all_pixels = true;
+  if (spng_decode_chunks(png) == SPNG_ECHUNK_CRC) check(source, SPNG_ECHUNK_CRC);
   free(held);
   free(narrowed);
   if (is_deep) colour_transform_free(colours);

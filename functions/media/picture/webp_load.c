@@ -13,14 +13,23 @@
 //   VP8X   flags (1) | ...           comes first, if there is more than pixels
 //   ANIM   background (4) | plays (2)
 //   ANMF   position and size (12) | duration in ms (3) | ...
-enum { FILE_HEADER_BYTES = 12, CHUNK_HEADER_BYTES = 8, MAX_CHUNKS = 1 << 16 };
-enum { MAX_EXIF_BYTES = 4096, MAX_PROFILE_BYTES = 4 << 20, FEATURES_BYTES = 32 };
+enum { FILE_HEADER_BYTES = 12, CHUNK_HEADER_BYTES = 8, FRAME_HEADER_BYTES = 16, MAX_CHUNKS = 1 << 16 };
+enum { MAX_EXIF_BYTES = 1 << 20, MAX_PROFILE_BYTES = 4 << 20, FEATURES_BYTES = 32 };
 
 // libwebp shrinks by averaging, which aliases a little. So it stops short, and our filter finishes.
 enum { OVERSAMPLING = 3 };
 
 // Its arithmetic overflows on a plane that is one sample wide. A strip this narrow is cheap to hold as it is.
 enum { LEAST_SHRUNK_SIDE = 8 };
+
+// A decoder stops within so many bytes of where its encoder did.
+enum { SLACK_BYTES = 8 };
+
+// What only decoding needs.
+typedef struct {
+  buffer profile;
+  int64_t last_picture;  // Where the chunks of an animation's last frame begin, or else 0.
+} details;
 
 static void check(const reader *source, VP8StatusCode status) {
   if (status == VP8_STATUS_OUT_OF_MEMORY) dw_fail("memory_limit", "%s needs too much memory", source->key);
@@ -30,24 +39,28 @@ static void check(const reader *source, VP8StatusCode status) {
   }
 }
 
-static void read_chunk(reader *source, const uint8_t *name, uint32_t size, picture_header *header, buffer *profile) {
-  uint8_t data[MAX_EXIF_BYTES];
+static void read_chunk(reader *source, const uint8_t *name, uint32_t size, picture_header *header, details *details) {
+  uint8_t data[FRAME_HEADER_BYTES];
   if (memcmp(name, "EXIF", 4) == 0) {
-    header->orientation = exif_read(data, reader_read(source, data, fmin(size, sizeof data))).orientation;
+    size = fmin(size, MAX_EXIF_BYTES);
+    uint8_t *exif = allocate(size, 1);
+    header->orientation = exif_read(exif, reader_read(source, exif, size)).orientation;
+    free(exif);
   } else if (memcmp(name, "ANIM", 4) == 0) {
     reader_read_exactly(source, data, 6);
     header->plays = little16(data + 4);
   } else if (memcmp(name, "ANMF", 4) == 0) {
-    reader_read_exactly(source, data, 16);
+    reader_read_exactly(source, data, FRAME_HEADER_BYTES);
     header->frames++;
+    if (details != NULL) details->last_picture = source->position;
     header->duration_ms += little32(data + 12) & 0xFFFFFF;
-  } else if (memcmp(name, "ICCP", 4) == 0 && profile != NULL && profile->length == 0 && size <= MAX_PROFILE_BYTES) {
-    profile->length = reader_read(source, buffer_reserve(profile, size), size);
+  } else if (memcmp(name, "ICCP", 4) == 0 && details != NULL && details->profile.length == 0 && size <= MAX_PROFILE_BYTES) {
+    details->profile.length = reader_read(source, buffer_reserve(&details->profile, size), size);
   }
 }
 
-// `profile` may be NULL.
-static picture_header read_header(reader *source, buffer *profile) {
+// `details` may be NULL.
+static picture_header read_header(reader *source, details *details) {
   uint8_t head[FEATURES_BYTES];
   WebPBitstreamFeatures features;
   check(source, WebPGetFeatures(head, reader_read(source, head, sizeof head), &features));
@@ -58,11 +71,17 @@ static picture_header read_header(reader *source, buffer *profile) {
   int64_t end = CHUNK_HEADER_BYTES + (int64_t)little32(head + 4);
   source->position = FILE_HEADER_BYTES;
   uint8_t chunk[CHUNK_HEADER_BYTES];
+  bool has_exif = false;
   for (int i = 0; source->position < end && reader_read(source, chunk, sizeof chunk) == sizeof chunk; i++) {
     if (i == MAX_CHUNKS) dw_fail("too_large", "%s is too large: it has over %d frames", source->key, MAX_CHUNKS);
+    // Frames, or the orientation, may have been where these zeros are.
+    bool lacks_exif = flags & EXIF_FLAG && !has_exif;
+    if (little32(chunk) == 0 && (features.has_animation || lacks_exif)) reader_fail_truncated(source);
+    if (little32(chunk) == 0) break;
+    has_exif |= memcmp(chunk, "EXIF", 4) == 0;
     uint32_t size = little32(chunk + 4);
     int64_t next = source->position + size + size % 2;
-    read_chunk(source, chunk, size, &header, profile);
+    read_chunk(source, chunk, size, &header, details);
     source->position = next;
   }
   if (features.has_animation && header.frames == 0) reader_fail_truncated(source);
@@ -79,16 +98,59 @@ static void shrink_axis(span wanted, double scale, int *crop_start, int *crop_si
   *scaled_size = fmin(*crop_size, round(OVERSAMPLING * scale * *crop_size) + 2);
 }
 
-static void stream_through_decoder(reader *source, WebPDecoderConfig *config) {
+static WebPIDecoder *decoder_new(const reader *source, WebPDecoderConfig *config) {
   WebPIDecoder *decoder = WebPIDecode(NULL, 0, config);
-  VP8StatusCode status = decoder == NULL ? VP8_STATUS_OUT_OF_MEMORY : VP8_STATUS_SUSPENDED;
-  while (status == VP8_STATUS_SUSPENDED) {
-    const uint8_t *bytes;
-    size_t count = reader_borrow(source, &bytes, SIZE_MAX);
-    status = count == 0 ? VP8_STATUS_NOT_ENOUGH_DATA : WebPIAppend(decoder, bytes, count);
+  if (decoder == NULL) check(source, VP8_STATUS_OUT_OF_MEMORY);
+  return decoder;
+}
+
+// Gives the decoder what comes before `end`, and returns whether it has all that it needs.
+static bool feed(WebPIDecoder *decoder, reader *source, int64_t end) {
+  VP8StatusCode status = VP8_STATUS_SUSPENDED;
+  const uint8_t *bytes;
+  for (size_t count; status == VP8_STATUS_SUSPENDED && source->position < end;) {
+    if ((count = reader_borrow(source, &bytes, fmin(end - source->position, INT32_MAX))) == 0) break;
+    status = WebPIAppend(decoder, bytes, count);
   }
-  check(source, status);
+  if (status != VP8_STATUS_SUSPENDED) check(source, status);
+  return status == VP8_STATUS_OK;
+}
+
+// The zeros that the file ends in, if there are enough to be suspicious.
+static int64_t count_last_zeros(reader *source, int64_t end) {
+  uint8_t tail[2 * SLACK_BYTES];
+  if (end < (int64_t)sizeof tail || dw_read(source->object, end - sizeof tail, tail, sizeof tail) < sizeof tail ||
+      memcmp(tail, (uint8_t[sizeof tail]){0}, sizeof tail) != 0) {
+    return 0;
+  }
+  int64_t zeros = 0;
+  const uint8_t *bytes;
+  source->position = 0;
+  for (size_t count; (count = reader_borrow(source, &bytes, fmin(end - source->position, INT32_MAX))) > 0;) {
+    for (size_t i = 0; i < count; i++) zeros = bytes[i] == 0 ? zeros + 1 : 0;
+  }
+  return zeros;
+}
+
+// Zeros are valid codes, so a copy that was interrupted decodes without an error. But a picture that truly ends in zeros
+// needs all of them, and one that is padded needs none. Only a damaged one ends in their midst.
+static void require_true_end(reader *source, int64_t last_picture) {
+  uint8_t head[CHUNK_HEADER_BYTES];
+  source->position = 0;
+  reader_read_exactly(source, head, sizeof head);
+  int64_t end = CHUNK_HEADER_BYTES + (int64_t)little32(head + 4), zeros = count_last_zeros(source, end);
+  if (zeros == 0) return;
+  WebPDecoderConfig config;
+  WebPInitDecoderConfig(&config);
+  config.output.colorspace = MODE_YUV;
+  WebPIDecoder *decoder = decoder_new(source, &config);
+  source->position = last_picture;
+  bool is_padded = feed(decoder, source, end - zeros + SLACK_BYTES);
+  if (!is_padded && (feed(decoder, source, end - SLACK_BYTES) || !feed(decoder, source, end))) {
+    dw_fail("bad_media", "%s is a corrupt or truncated WebP: its picture runs into zeros", source->key);
+  }
   WebPIDelete(decoder);
+  WebPFreeDecBuffer(&config.output);
 }
 
 static void load_still(reader *source, decoding *decoding, bool has_alpha) {
@@ -104,7 +166,9 @@ static void load_still(reader *source, decoding *decoding, bool has_alpha) {
   options->use_scaling = fmin(options->crop_width, options->crop_height) >= LEAST_SHRUNK_SIDE &&
                          (options->scaled_width < options->crop_width || options->scaled_height < options->crop_height);
   config.output.colorspace = has_alpha ? MODE_rgbA : MODE_RGB;
-  stream_through_decoder(source, &config);
+  WebPIDecoder *decoder = decoder_new(source, &config);
+  if (!feed(decoder, source, source->size)) reader_fail_truncated(source);
+  WebPIDelete(decoder);
 
   const WebPDecBuffer *shrunk = &config.output;
   sample_grid grid = {
@@ -139,11 +203,12 @@ static void load_animation(reader *source, decoding *decoding, const picture_hea
 }
 
 void webp_load(reader *source, decoding *decoding) {
-  buffer profile = {0};
-  picture_header header = read_header(source, &profile);
+  details details = {0};
+  picture_header header = read_header(source, &details);
   decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
-  decoding_set_colours(decoding, colour_transform_from_profile(profile.bytes, profile.length, RGB_MODEL));
-  buffer_free(&profile);
+  decoding_set_colours(decoding, colour_transform_from_profile(details.profile.bytes, details.profile.length, RGB_MODEL));
+  buffer_free(&details.profile);
+  require_true_end(source, header.frames > 0 ? details.last_picture : 0);
   source->position = 0;
   if (header.frames > 0) {
     load_animation(source, decoding, &header);

@@ -40,14 +40,18 @@ final class Forgery {
     }
 
     static byte[] pngWithExif(byte[] png, byte[] exif) {
-        var chunk = ByteBuffer.allocate(12 + exif.length)
-                .putInt(exif.length)
-                .put(ascii("eXIf"))
-                .put(exif);
+        return pngWithChunk(png, "eXIf", exif);
+    }
+
+    static byte[] pngWithChunk(byte[] png, String name, byte[] data) {
+        var chunk = ByteBuffer.allocate(12 + data.length)
+                .putInt(data.length)
+                .put(ascii(name))
+                .put(data);
         return insert(
                 png,
                 PNG_HEADER_END,
-                chunk.putInt(crc(chunk.array(), 4, 4 + exif.length)).array());
+                chunk.putInt(crc(chunk.array(), 4, 4 + data.length)).array());
     }
 
     static byte[] webpWithExif(byte[] webp, int width, int height, byte[] exif) {
@@ -92,7 +96,7 @@ final class Forgery {
     /**
      * Replaces the edit list of a clip that has one track, and its index at its end. A frame lasts 40 ms.
      *
-     * @param pieces the first frame of each piece, and then how many it has
+     * @param pieces the first frame of each piece, or -1 for a pause, and then how many it has
      */
     static byte[] mp4Showing(byte[] mp4, int... pieces) {
         String text = new String(mp4, ISO_8859_1);
@@ -103,7 +107,7 @@ final class Forgery {
         var entries = ByteBuffer.allocate(6 * pieces.length);
         for (int i = 0; i < pieces.length; i += 2) {
             entries.putInt(40 * pieces[i + 1])
-                    .putInt(firstFrameAt + frameTicks * pieces[i])
+                    .putInt(pieces[i] < 0 ? -1 : firstFrameAt + frameTicks * pieces[i])
                     .putInt(1 << 16);
         }
         // The first entry takes the place of the one that is there.
@@ -168,6 +172,11 @@ final class Forgery {
 
     static byte[] firstHalf(byte[] file) {
         return Arrays.copyOf(file, file.length / 2);
+    }
+
+    /** As an interrupted copy into a file that had its full size already. */
+    static byte[] zeroedFrom(byte[] file, int at) {
+        return Arrays.copyOf(Arrays.copyOf(file, at), file.length);
     }
 
     /** Overwrites a tenth of the file with noise, from the given fraction of its length on. */

@@ -6,7 +6,10 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,7 +124,7 @@ class UnusualPicturesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Long filler that is not zeros gets an arithmetic JPEG refused", with = "extraneous bytes")
+    @ExpectedToFail(issue = "Filler that is not zeros gets an arithmetic JPEG refused", with = "extraneous bytes")
     void longFillerChangesNothingInAnArithmeticJpegOfNoise() {
         bench.shell("cjpeg -arithmetic noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
         thumbnail("filled", "'max_side': 20").assertLooksLike(thumbnail("whole", "'max_side': 20"));
@@ -134,6 +137,11 @@ class UnusualPicturesTest {
                 + " (head -c -2 whole; seq 2000; tail -c 2 whole) >filled; djpeg -outfile seen.ppm filled || true");
         assertThat(onWhite("seen.ppm").likenessDb(bench.djpeg("whole"))).isLessThan(30);
         attempt("filled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/filled");
+
+        // The same bytes are also a valid file of that other picture, with the rest as its filler.
+        bench.shell("left=$( (djpeg filled 2>&1 >/dev/null || true) | grep -o '[0-9]* extraneous' | cut -d ' ' -f 1);"
+                + " (head -c -$((left + 2)) filled; tail -c 2 whole) >other");
+        assertThat(bench.djpeg("other").likenessDb(onWhite("seen.ppm"))).isInfinite();
     }
 
     @ParameterizedTest
@@ -164,20 +172,30 @@ class UnusualPicturesTest {
         assertThat(refused).isGreaterThan(3);
     }
 
-    /** Of the pictures with one byte changed, only those count that djpeg both warns of and shows differently. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-rgb", "-grayscale -optimize", "-rgb -restart 1", "-arithmetic -restart 1"})
+    void aGarbledJpegThatLeavesWholeUnitsOverFails(String options) {
+        assertFailsWhereverDjpegReportsDamage(options);
+    }
+
     @Test
     @ExpectedToFail(
             issue = "Slight damage to a JPEG or to the end of an MP3 can pass unnoticed",
             with = "garbled, and passed")
     void everyGarbledJpegThatDjpegReportsFails() {
-        bench.shell("convert -seed 1 -size 64x64 plasma: -depth 8 ppm:- | cjpeg -quality 30 -rgb >whole");
+        assertFailsWhereverDjpegReportsDamage("-progressive");
+    }
+
+    /** Of the pictures with one byte changed, only those count that djpeg both warns of and shows differently. */
+    private static void assertFailsWhereverDjpegReportsDamage(String options) {
+        bench.shell("convert -seed 1 -size 64x64 plasma: -depth 8 ppm:- | cjpeg -quality 30 " + options + " >whole");
         Pixels whole = bench.djpeg("whole");
         int length = bench.read("whole").length;
-        for (int at = length - 10; at > length - 300; at--) {
+        for (int at = length - 10; at > Math.max(length - 300, 200); at--) {
             byte[] garbled = bench.read("whole");
             garbled[at] = 0x55;
             bench.write("garbled", garbled);
-            if (bench.shell("djpeg -outfile seen.ppm garbled 2>&1 || true").contains("extraneous bytes")
+            if (bench.shell("djpeg -rgb -outfile seen.ppm garbled 2>&1 || true").contains("extraneous bytes")
                     && Pixels.fromPpm(bench.read("seen.ppm")).likenessDb(whole) < SAME_DB) {
                 assertThat(attempt("garbled", "'max_side': 64").outcome())
                         .withFailMessage("byte %d was garbled, and passed", at)
@@ -249,6 +267,94 @@ class UnusualPicturesTest {
                             .array());
             attempt("garbled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/garbled");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cwebp -quiet -q 95 noisy.png -o whole",
+                "cwebp -quiet -z 1 noisy.png -o whole",
+                "convert photo.ppm noisy.png two.gif; gif2webp -quiet -lossy two.gif -o whole",
+                "avifenc -s 9 --min 10 --max 10 noisy.png whole.avif; mv whole.avif whole"
+            })
+    void aWebpOrAvifWhoseTailIsZerosFails(String encode) {
+        bench.shell("convert noisy.ppm -resize 50% noisy.png; " + encode);
+        attempt("whole", "'max_side': 20").result();
+        for (int percent = 30; percent < 100; percent += 11) {
+            int at = bench.read("whole").length * percent / 100;
+            bench.derive("whole", "zeroed", file -> Forgery.zeroedFrom(file, at));
+            attempt("zeroed", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/zeroed");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-z 0", "-m 1 -low_memory -segments 1"})
+    void aFlatWebpMayEndInZerosOfItsOwn(String options) {
+        bench.shell("convert photo.ppm -resize 25% -background black -extent 900x1400 flat.png;"
+                + " cwebp -quiet " + options + " flat.png -o flat.webp");
+        assertThat(bench.read("flat.webp")).endsWith(new byte[16]);
+        thumbnail("flat.webp", "'max_side': 100").assertLooksLike(thumbnail("flat.png", "'max_side': 100"));
+    }
+
+    @Test
+    void aWebpIsTurnedUprightWhereverItsExifHasItsDirectory() {
+        bench.shell("cwebp -quiet photo.ppm -o plain.webp");
+        byte[] near = Forgery.exif(6, ByteOrder.BIG_ENDIAN);
+        var far = ByteBuffer.allocate(9030).put(near, 0, 4).putInt(9000).put(9000, near, 8, 30);
+        bench.derive(
+                "plain.webp",
+                "turned.webp",
+                file -> Forgery.webpWithExif(file, 384, 256, far.array()));
+        thumbnail("turned.webp", "'max_side': 384").assertLooksLike(onWhite("photo.ppm -rotate 90 +repage"));
+    }
+
+    /** The last 16 bytes are a checksum and the end marker, without which the picture is whole. */
+    @Test
+    void aPngThatIsGarbledJustBeforeItsEndFails() {
+        bench.shell("convert -seed 2 -size 101x67 plasma: -blur 0x3 -depth 8 -strip whole.png;"
+                + " head -c -16 whole.png >unended");
+        thumbnail("unended", "'max_side': 101").assertLooksLike(onWhite("whole.png"));
+        for (int fromEnd = 14; fromEnd < 600; fromEnd += 3) {
+            byte[] garbled = bench.read("whole.png");
+            garbled[garbled.length - fromEnd] ^= 0x10;
+            bench.write("garbled", garbled);
+            attempt("garbled", "'max_side': 20").assertFailedWithoutWriting("bad_media", "b/garbled");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, 10", "1, 17000000"})
+    void aPngMayHoldAnyAmountOfText(int chunks, int bytes) {
+        byte[] text = ("Comment\0" + "x".repeat(bytes)).getBytes(StandardCharsets.US_ASCII);
+        byte[] png = bench.read("clear.png");
+        for (int i = 0; i < chunks; i++) {
+            png = Forgery.pngWithChunk(png, "tEXt", text);
+        }
+        bench.write("wordy.png", png);
+        Pixels shown = thumbnail("wordy.png", "'max_side': 384");
+        bench.shell("rm wordy.png");
+        shown.assertLooksLike(onWhite("clear.png"));
+    }
+
+    @Test
+    void anAnimationThatIsCutWhereAFrameIsAnnouncedFails() {
+        bench.shell("convert -delay 10 -size 8x8 xc:red xc:blue xc:lime three.gif");
+        int announced = new String(bench.read("three.gif"), StandardCharsets.ISO_8859_1).lastIndexOf("!\u00F9\4") + 8;
+        bench.derive("three.gif", "cut", file -> Arrays.copyOf(file, announced));
+        attempt("cut", "'max_side': 8").result();
+        bench.run("thumbnail", "'source': 'b/cut', 'output': 'b/out.webp', 'max_side': 8")
+                .assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    /** Each edge lies between two pixels that share a sample of colour. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-y 420", "-y 422 -d 10 -r limited"})
+    void aTransparentAvifKeepsTheColourOfItsEdges(String options) {
+        bench.shell("convert -size 64x48 xc:red \\( -size 64x48 xc:black -fill white +antialias"
+                + " -draw 'rectangle 11,11 40,30' \\) -alpha off -compose CopyOpacity -composite PNG32:logo.png;"
+                + " avifenc -s 9 --min 0 --max 0 " + options + " logo.png logo.avif");
+        assertThat(thumbnail("logo.avif", "'max_side': 64").likenessDb(onWhite("logo.png")))
+                .isGreaterThan(SAME_DB);
     }
 
     /** In linear light, sRGB's darkest 65 levels lie within the first 14 of 256. */
