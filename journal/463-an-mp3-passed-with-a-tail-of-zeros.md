@@ -20,6 +20,9 @@ real ones about a fifth. The rule leaves those that begin between two frames, or
 recording that is padded. All those files pass whole with 10 or 1,000 zeros after them, and none of 680 real clips and recordings is newly refused.
 `anMp3WhoseZerosBeginBetweenTwoFramesFails` shows what is left, and is expected to fail.
 
+**No fix is possible for the rest.** An MP3 that states no length may end after any frame, and programs do pad it with zeros. So a file whose zeros begin between two frames is, byte for byte, the shorter recording
+with padding. The format proves nothing, and refusing one would refuse the other.
+
 ## Cost
 
 None that we saw.

@@ -19,3 +19,8 @@ If that leaves us without the frame, we follow the edit ourselves, [as we do sev
 ## Cost
 
 Such a clip's header is read once more. Any other single edit that begins within a frame still starts with the next frame, as in `ffmpeg`.
+
+## What was tried against it
+
+A second reader asked for 960 frames under random lists of one to three pieces and pauses, in six kinds of clip, and each was right once [a pause after a single piece](730-one-edit-showed-what-was-cut.md) was mended.
+[An edit in a fragmented clip](731-a-clip-trimmed-into-fragments-began-before-its-cut.md) was ignored.

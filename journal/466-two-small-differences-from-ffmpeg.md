@@ -32,3 +32,7 @@ The track's rate is set to 48 kHz before a packet is read. `probe` looks at the 
 ## Cost
 
 One more read when `probe` meets MP3 in an MP4.
+
+## What was tried against it
+
+A second reader compared Opus in WebM with `ffmpeg`, with frames of 2.5 and 20 ms and written to a pipe. Each had its length. After a seek it may be off by a millisecond, which is the unit of its times. The change to `probe` was only read.

@@ -2,6 +2,8 @@
 
 #include <libavutil/avstring.h>
 
+#include "clip/fragments.h"
+
 enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
 
 // FFmpeg gives this score to almost any bytes, for the chance that they hold one frame of MP3.
@@ -153,6 +155,7 @@ void container_select_decodable(container *self, enum AVMediaType type, decoder_
   if (track_side_data(track, AV_PKT_DATA_ENCRYPTION_INIT_INFO) || av_dict_get(track->metadata, "enc_key_id", NULL, 0)) {
     dw_fail("bad_media", "%s is unsupported: its %s is encrypted", key, kind);
   }
+  self->has_fragments = container_is(self, "mov") && has_fragments(self);
   container_select(self, track);
 }
 
@@ -181,7 +184,8 @@ bool container_seek(container *self, int64_t time) {
 }
 
 // The MP4 demuxer reports a plain end of file when its index points past that end.
-static bool index_points_past_end(const container *self) {
+static bool is_cut_mp4(container *self) {
+  if (self->has_fragments) return lacks_fragments(self);
   const AVIndexEntry *last = avformat_index_get_entry(self->track, avformat_index_get_entries_count(self->track) - 1);
   return last != NULL && last->pos + last->size > self->stream.end - self->stream.start;
 }
@@ -191,7 +195,7 @@ bool container_read(container *self, AVPacket *packet) {
   do {
     av_packet_unref(packet);
     int status = av_read_frame(self->demuxer, packet);
-    if (status == AVERROR_EOF && !(is_mp4 && index_points_past_end(self))) return false;
+    if (status == AVERROR_EOF && !(is_mp4 && is_cut_mp4(self))) return false;
     container_check(self, status);
   } while (packet->stream_index != self->track->index || packet->size == 0);
   if (is_mp4 && (packet->flags & AV_PKT_FLAG_CORRUPT)) reader_fail_truncated(&self->source);

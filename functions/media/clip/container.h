@@ -16,6 +16,7 @@ typedef struct {
   reader source;
   byte_range stream;  // The part of the object that the demuxer sees.
   bool ignores_edits;
+  bool has_fragments;  // Known once a decodable track is selected.
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.

@@ -13,6 +13,7 @@ typedef struct {
 typedef struct {
   piece *pieces;  // The caller frees them.
   int count;
+  bool is_cut_up;  // Whether another piece or a pause follows the first piece.
 } edit_list;
 
 // Of the selected track. It has no pieces if the track has no such list.

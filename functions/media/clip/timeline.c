@@ -67,6 +67,10 @@ static AVPacket *read_packet(timeline *self) {
     packet->pts = -1;
     packet->flags |= AV_PKT_FLAG_DISCARD;
   }
+  // In fragments, FFmpeg does not hide the frames from before an edit. It only gives them negative times.
+  if (self->file->has_fragments && !is_cut_up(self) && packet->pts < 0 && packet->pts + packet->duration <= 0) {
+    packet->flags |= AV_PKT_FLAG_DISCARD;
+  }
   self->latest = packet->pts;
   frame_header header = read_frame_header(self->file->track->codecpar, packet);
   if (header.is_predicted) packet->flags &= ~AV_PKT_FLAG_KEY;
@@ -95,11 +99,10 @@ static AVPacket *read_keyframe(timeline *self) {
   return packet;
 }
 
-// We follow a list of at least so many pieces ourselves.
-static timeline open_following(container *file, int least_pieces) {
+static timeline open_following(container *file, bool follows_one_edit) {
   timeline self = {file, edit_list_read(file), .start = file->track->start_time, .declared_ms = container_declared_ms(file)};
   self.has_one_edit = self.edits.count == 1;
-  if (self.edits.count >= least_pieces) {
+  if (self.edits.is_cut_up || follows_one_edit) {
     const piece *last = &self.edits.pieces[self.edits.count - 1];
     if (self.start > 0) self.declared_ms -= in_milliseconds(&self, self.start);
     self.declared_ms = FFMAX(self.declared_ms, in_milliseconds(&self, shown_at(last, last->to)));
@@ -112,15 +115,19 @@ static timeline open_following(container *file, int least_pieces) {
     self.start = is_visible(first) || container_is(file, "mov") ? first->pts : FFMAX(0, first->pts);
     av_packet_free(&first);
   }
+  if (file->has_fragments && !is_cut_up(&self) && self.start < 0) {
+    self.declared_ms = FFMAX(0, self.declared_ms + in_milliseconds(&self, self.start));
+    self.start = 0;
+  }
   if (!is_cut_up(&self)) {
     free(self.edits.pieces);
-    self.edits = (edit_list){allocate(1, sizeof(piece)), 1};
+    self.edits = (edit_list){allocate(1, sizeof(piece)), .count = 1};
     *self.edits.pieces = (piece){0, FFMIN(self.start, INT64_MAX - 1), INT64_MAX};
   }
   return self;
 }
 
-timeline timeline_open(container *file) { return open_following(file, 2); }
+timeline timeline_open(container *file) { return open_following(file, false); }
 
 void timeline_close(timeline *self) {
   free(self->edits.pieces);
@@ -273,7 +280,7 @@ excerpt *timeline_read_excerpt(timeline *self, sampling sampling) {
     excerpt *added = read_piece(self, sampling, first, end);
     if (added == NULL) {
       timeline_close(self);
-      *self = open_following(self->file, 1);
+      *self = open_following(self->file, true);
       return timeline_read_excerpt(self, sampling);
     }
     if (last == NULL) {
@@ -294,11 +301,10 @@ typedef struct {
   int64_t distance;
 } keyframe_search;
 
-// Reads the keyframe that the demuxer is at, and keeps it if the piece shows it nearer than the best so far.
-static int64_t consider_keyframe(timeline *self, const piece *piece, keyframe_search *best) {
-  AVPacket *packet = read_keyframe(self);
+// Takes over the packet, which is NULL at the end. Keeps it if it is a keyframe that the piece shows nearer than the best so far.
+static int64_t consider(timeline *self, AVPacket *packet, const piece *piece, keyframe_search *best) {
   int64_t pts = packet == NULL ? INT64_MAX : packet->pts;
-  if (packet != NULL && is_visible(packet) && pts < piece->to && (pts >= piece->from || !is_cut_up(self))) {
+  if (pts < piece->to && is_keyframe(packet) && is_visible(packet) && (pts >= piece->from || !is_cut_up(self))) {
     int64_t later_by = shown_at(piece, pts) - best->target;
     if (llabs(later_by) < best->distance || (llabs(later_by) == best->distance && later_by < 0)) {
       FFSWAP(AVPacket *, best->packet, packet);
@@ -310,16 +316,29 @@ static int64_t consider_keyframe(timeline *self, const piece *piece, keyframe_se
   return pts;
 }
 
+// Reads on from where the demuxer is, for as long as a nearer keyframe may come.
+static void search_packets(timeline *self, const piece *piece, keyframe_search *best) {
+  int64_t pts;
+  do pts = consider(self, read_packet(self), piece, best);
+  while (pts < piece->to && shown_at(piece, pts) - best->target < best->distance);
+}
+
 static void search_piece(timeline *self, const piece *piece, int64_t at_ms, keyframe_search *best) {
   int64_t time = time_of(self, piece, at_ms), found = INT64_MAX;
   if (llabs(shown_at(piece, time) - best->target) > best->distance) return;
   for (int step = 0, may_be_late = true; may_be_late && found > time; step++) {
     may_be_late = step_back(self, time, step);
-    found = consider_keyframe(self, piece, best);
+    found = consider(self, read_keyframe(self), piece, best);
   }
-  // Without flags, this seeks forwards. It fails if no keyframe follows.
-  if (found != time && av_seek_frame(self->file->demuxer, self->file->track->index, time, 0) >= 0) {
-    consider_keyframe(self, piece, best);
+  if (found == time) return;
+  // The demuxer knows only the keyframes of those fragments that it has read.
+  if (self->file->has_fragments) return search_packets(self, piece, best);
+  // Without flags, this seeks forwards. It fails if no keyframe follows, and in Matroska also if the rest is lost.
+  if (av_seek_frame(self->file->demuxer, self->file->track->index, time, 0) >= 0) {
+    consider(self, read_keyframe(self), piece, best);
+  } else if (container_is(self->file, "matroska")) {
+    step_back(self, time, 0);
+    search_packets(self, piece, best);
   }
 }
 

@@ -6,13 +6,29 @@
 // What a program that wrote a WAV file to a pipe leaves as its size. Some leave more.
 static const uint32_t UNKNOWN_WAV_SIZE = 0x7FFF0000;
 
-// The WAV demuxer forgets the length in the header if the file is too short for it.
+//   WAV    "RIFF", "RIFX" if big-endian, or "RF64" | size (4) | "WAVE" | chunks
+//   chunk  name (4) | size (4) | contents, padded to an even size
+//   ds64   comes first in RF64: the file's size (8) | that of the sound (8)
+enum { WAV_HEADER_BYTES = 12, CHUNK_HEADER_BYTES = 8, WIDE_SIZES_AT = 20, MAX_CHUNKS = 1024 };
+
+static int64_t little64(const uint8_t *at) { return (uint64_t)little32(at + 4) << 32 | little32(at); }
+
+// Some programs get one of the two sizes wrong, so both must say that there is more.
 static bool is_cut_wav(container *file) {
-  if (file->track->duration > 0) return false;
-  uint8_t header[8];
-  file->source.position = file->stream.start;
-  reader_read_exactly(&file->source, header, sizeof header);
-  return little32(header + 4) < UNKNOWN_WAV_SIZE && little32(header + 4) > file->source.size;
+  uint8_t header[WIDE_SIZES_AT + 16], chunk[CHUNK_HEADER_BYTES];
+  container_peek(file, file->stream.start, header, sizeof header);
+  uint32_t (*number)(const uint8_t *) = header[3] == 'X' ? big32 : little32;
+  bool is_wide = memcmp(header + WAV_HEADER_BYTES, "ds64", 4) == 0;
+  int64_t size = is_wide ? little64(header + WIDE_SIZES_AT) : number(header + 4);
+  if ((!is_wide && size >= UNKNOWN_WAV_SIZE) || size <= file->stream.end - file->stream.start) return false;
+  for (int64_t i = 0, at = file->stream.start + WAV_HEADER_BYTES; i < MAX_CHUNKS && at < file->stream.end; i++) {
+    container_peek(file, at, chunk, sizeof chunk);
+    at += sizeof chunk;
+    size = number(chunk + 4);
+    if (memcmp(chunk, "data", 4) == 0) return (is_wide ? little64(header + WIDE_SIZES_AT + 8) : size) > file->stream.end - at;
+    at += size + size % 2;
+  }
+  return file->track->duration <= 0;
 }
 
 //   page  "OggS" | 0 | flags (1) | time (8) | stream (4) | number (4) | checksum (4) | count (1) | so many lengths | data

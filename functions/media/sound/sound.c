@@ -126,13 +126,43 @@ static void require_usual_format(const sound *self) {
     dw_fail("bad_media", "%s is unsupported: it has %d channels at %d Hz, not 1 to %d at %d to %d Hz",
             self->file.source.key, channels, rate, MAX_CHANNELS, MIN_RATE, MAX_RATE);
   }
+  if (self->decoded->ch_layout.order == AV_CHANNEL_ORDER_AMBISONIC && channels > 1) {
+    dw_fail("bad_media", "%s is unsupported: its sound is ambisonic", self->file.source.key);
+  }
+}
+
+// The converter needs a speaker in front, and both of each pair.
+static bool can_be_mixed(const AVChannelLayout *layout) {
+  static const uint64_t PAIRS[] = {AV_CH_LAYOUT_STEREO, AV_CH_SIDE_LEFT | AV_CH_SIDE_RIGHT, AV_CH_BACK_LEFT | AV_CH_BACK_RIGHT,
+                                   AV_CH_FRONT_LEFT_OF_CENTER | AV_CH_FRONT_RIGHT_OF_CENTER};
+  uint64_t speakers = av_channel_layout_subset(layout, UINT64_MAX);
+  bool can = speakers & AV_CH_LAYOUT_SURROUND;
+  for (size_t i = 0; i < FF_ARRAY_ELEMS(PAIRS); i++) can &= av_popcount64(speakers & PAIRS[i]) != 1;
+  return can;
+}
+
+// Any other speakers are taken for a usual set in which none is left out of the mix.
+static void choose_speakers(AVFrame *frame) {
+  static const uint64_t ALL_HEARD[MAX_CHANNELS] = {AV_CH_LAYOUT_MONO,    AV_CH_LAYOUT_STEREO,  AV_CH_LAYOUT_SURROUND, AV_CH_LAYOUT_QUAD,
+                                                   AV_CH_LAYOUT_5POINT0, AV_CH_LAYOUT_6POINT0, AV_CH_LAYOUT_7POINT0,  AV_CH_LAYOUT_OCTAGONAL};
+  AVChannelLayout *layout = &frame->ch_layout;
+  int count = layout->nb_channels;
+  if (layout->order == AV_CHANNEL_ORDER_UNSPEC) return av_channel_layout_default(layout, count);
+  if (can_be_mixed(layout)) return;
+  av_channel_layout_uninit(layout);
+  av_channel_layout_from_mask(layout, ALL_HEARD[count - 1]);
+#if FF_API_OLD_CHANNEL_LAYOUT
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wdeprecated-declarations"
+  frame->channel_layout = layout->u.mask;
+#pragma clang diagnostic pop
+#endif
 }
 
 // A broadcast may change its rate or channels on the way. The converter then starts anew.
 static void convert(sound *self) {
   require_usual_format(self);
-  AVChannelLayout *layout = &self->decoded->ch_layout;
-  if (layout->order == AV_CHANNEL_ORDER_UNSPEC) av_channel_layout_default(layout, layout->nb_channels);
+  choose_speakers(self->decoded);
   for (int attempt = 0;; attempt++) {
     av_frame_unref(self->block);
     self->block->format = AV_SAMPLE_FMT_S16;
@@ -221,7 +251,7 @@ static void go_to_start(sound *self) {
 static void open_decoder(sound *self) {
   container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_decoder);
   self->edits = edit_list_read(&self->file);
-  if (self->edits.count > 1) container_ignore_edits(&self->file);
+  if (self->edits.is_cut_up) container_ignore_edits(&self->file);
   self->decoder = container_new_decoder(&self->file, find_decoder);
   self->is_lossless = avcodec_descriptor_get(self->decoder->codec_id)->props & AV_CODEC_PROP_LOSSLESS;
   if (self->decoder->codec_id == AV_CODEC_ID_FLAC) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
@@ -258,6 +288,16 @@ sound *sound_open(const char *key, int64_t start_ms, int64_t length_ms) {
     return self;
   }
 
+  // In fragments, what comes before an edit only has negative times. An encoder's mere delay is played, as in FFmpeg.
+  if (self->file.has_fragments && frames_in(self, self->origin) < -LOSSY_SLACK_FRAMES) {
+    self->block_start = frames_in(self, self->origin);
+    self->origin = 0;
+  }
+  // FFmpeg follows a single edit, but on to the end of a packet. That of a fragmented clip may know only its first fragment.
+  if (self->edits.count == 1 && !self->file.has_fragments) {
+    self->end = FFMIN(self->end, frames_in(self, self->edits.pieces->to - self->edits.pieces->from));
+    if (self->end <= self->start) fail_past_end(self);
+  }
   if (start_ms <= (self->is_lossless ? LEAST_LOSSLESS_SEEK_MS : LEAST_LOSSY_SEEK_MS)) return self;
   // The length of an Ogg file leaves out whatever comes before time zero, and that of an MP3 whatever was joined to it.
   bool knows_length = self->file.track->duration > 0 && !container_is(&self->file, "ogg") && !has_bare_frames(self);

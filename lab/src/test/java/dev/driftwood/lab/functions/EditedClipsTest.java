@@ -91,6 +91,14 @@ class EditedClipsTest {
     }
 
     @Test
+    void aPauseAfterTheOnlyPieceShowsNothingThatWasCut() {
+        bench.derive("closed.mp4", "edited", file -> Forgery.mp4Showing(file, 25, 25, -1, 12));
+        assertThat(preview("edited", "out.png", "'at_ms': 1300").path("at_ms").asInt())
+                .isEqualTo(24 * 40);
+        assertThat(numberOf("out.png")).isEqualTo(49);
+    }
+
+    @Test
     void everyFrameJustAfterTheKeyframeOfAnOpenGroupIsRebuilt() {
         for (int number = 25; number < 35; number++) {
             assertShows("open.mp4", number, number);
@@ -106,6 +114,16 @@ class EditedClipsTest {
             assertShows("trimmed.mkv", position, 50 + position);
             assertShows("negative.mkv", position, 30 + position);
         }
+    }
+
+    @Test
+    void aClipThatWasTrimmedIntoFragmentsBeginsAtTheCut() {
+        bench.ffmpeg("-ss 1.4 -i closed.mp4 -c copy -movflags frag_keyframe+delay_moov trimmed.mp4");
+        for (int position : List.of(0, 1, 14, 15, 39)) {
+            assertShows("trimmed.mp4", position, 35 + position);
+        }
+        preview("trimmed.mp4", "out.png", "'keyframe': true");
+        assertThat(numberOf("out.png")).isEqualTo(50);
     }
 
     @Test

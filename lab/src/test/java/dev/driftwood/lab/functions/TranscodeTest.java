@@ -307,6 +307,47 @@ class TranscodeTest {
         attempt("edited", "'start_ms': 1200").assertFailedWithoutWriting("bad_arguments", "start_ms");
     }
 
+    /** The piece ends within a packet. */
+    @ParameterizedTest
+    @ValueSource(strings = {"aac", "alac"})
+    void oneEditEndsAtItsOwnSampleWhetherOrNotAPauseFollows(String codec) {
+        bench.ffmpeg("-i tune.wav -t 4 -c:a " + codec + " whole.m4a");
+        for (int[] pieces : new int[][] {{50, 25}, {50, 25, -1, 12}}) {
+            bench.derive("whole.m4a", "edited", file -> Forgery.mp4Showing(file, pieces));
+            assertThat(transcode("edited", "'output': 'b/out.mp3'")).isEqualTo(1000);
+            assertSoundsLike("out.mp3", "whole.m4a", 2000, 1000);
+            attempt("edited", "'start_ms': 1000").assertFailedWithoutWriting("bad_arguments", "start_ms");
+        }
+    }
+
+    @Test
+    void aClipThatWasTrimmedIntoFragmentsBeginsAtTheCut() {
+        bench.ffmpeg("-f lavfi -i color=s=16x16 -i tune.wav -t 9 -g 50 -sc_threshold 0 whole.mp4");
+        bench.ffmpeg("-ss 1.4 -i whole.mp4 -c copy -movflags frag_keyframe+delay_moov trimmed.mp4");
+        for (int startMs : List.of(0, 6000)) {
+            transcode("trimmed.mp4", "'output': 'b/out.mp3', 'length_ms': 800, 'start_ms': " + startMs);
+            assertSoundsLike("out.mp3", "whole.mp4", 1400 + startMs, 800);
+        }
+    }
+
+    /** These say their length in a second place, which the demuxer believes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-c:a pcm_alaw", "-c:a mp3", "-rf64 always"})
+    void aWavOfAnyKindThatIsCutShortFails(String encoding) {
+        bench.ffmpeg("-i tune.wav -t 2 " + encoding + " whole.wav");
+        assertThat(transcode("whole.wav", "'output': 'b/out.mp3'")).isCloseTo(2000, within(60L));
+        bench.derive("whole.wav", "cut", file -> Arrays.copyOf(file, file.length - 8000));
+        attempt("cut", "'start_ms': 0").assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"BL+BR", "SL+SR", "FL+FC", "TFL+TFR"})
+    void twoChannelsForAnySpeakersAreHeard(String speakers) {
+        bench.ffmpeg("-i tune.wav -t 1 -af 'channelmap=0|1:" + speakers + "' -c:a pcm_s24le stem.wav");
+        assertThat(transcode("stem.wav", "'output': 'b/out.mp3'")).isEqualTo(1000);
+        assertSoundsLike("out.mp3", "tune.wav", 0, 1000);
+    }
+
     /** Such frames have no times, so a hole also moves an excerpt that begins after it. */
     @ParameterizedTest
     @ValueSource(strings = {"-f adts", "-f mp3"})

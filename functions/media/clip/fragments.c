@@ -1,0 +1,81 @@
+//   moov  holds mvex, if fragments follow. Each of those is a moof, and then an mdat
+//   sidx  version (1) | flags (3) | track and unit (8) | a time | bytes to skip, as long as a time | zeros (2) | count (2) | entries
+//   entry a flag (1 bit) | the bytes of a fragment (31 bits) | 8 more bytes
+
+#include "clip/fragments.h"
+
+#include "clip/boxes.h"
+#include "io/bytes.h"
+
+enum { ENTRY_BYTES = 12, SUSPICIOUS_ZERO_BYTES = 8 };
+
+bool has_fragments(container *file) {
+  reader *source = &file->source;
+  int64_t demuxers_position = source->position;
+  bool has_some = !box_is_empty(box_find(source, box_find(source, file->stream, "moov"), "mvex"));
+  source->position = demuxers_position;
+  return has_some;
+}
+
+// Where the last packet ends that the demuxer knows of, in any track.
+static int64_t end_of_packets(const container *file) {
+  int64_t end = 0;
+  for (unsigned i = 0; i < file->demuxer->nb_streams; i++) {
+    AVStream *track = file->demuxer->streams[i];
+    const AVIndexEntry *last = avformat_index_get_entry(track, avformat_index_get_entries_count(track) - 1);
+    if (last != NULL) end = FFMAX(end, av_sat_add64(last->pos, last->size));
+  }
+  return av_sat_add64(file->stream.start, end);
+}
+
+static bool lists_later_fragment(container *file, int64_t end) {
+  reader *source = &file->source;
+  const AVIndexEntry *first = avformat_index_get_entry(file->track, 0);
+  if (first == NULL) return false;
+  byte_range head = {file->stream.start, FFMIN(file->stream.end, av_sat_add64(file->stream.start, first->pos))};
+  byte_range list = box_find(source, head, "sidx");
+  if (box_is_empty(list)) return false;
+  int time_bytes = box_enter(source, list);
+  source->position += 8 + time_bytes;
+  uint64_t before_last = box_take(source, time_bytes), last_bytes = 0;
+  for (int left = box_take(source, 4) & 0xFFFF; left > 0 && source->position + ENTRY_BYTES <= list.end; left--) {
+    before_last += last_bytes;
+    last_bytes = box_take(source, 4) & INT32_MAX;
+    source->position += ENTRY_BYTES - 4;
+  }
+  return last_bytes > 0 && before_last >= (uint64_t)(end - list.end);
+}
+
+// Zeros that the last packet runs into are the sign of a copy that was interrupted.
+static bool runs_into_zeros(container *file, int64_t at) {
+  uint8_t around[2 * SUSPICIOUS_ZERO_BYTES];
+  if (at < SUSPICIOUS_ZERO_BYTES || at + SUSPICIOUS_ZERO_BYTES > file->stream.end) return false;
+  container_peek(file, at - SUSPICIOUS_ZERO_BYTES, around, sizeof around);
+  return memcmp(around, (uint8_t[sizeof around]){0}, sizeof around) == 0;
+}
+
+// Anything else may follow the last fragment.
+static bool has_part_of_a_fragment(container *file, int64_t at) {
+  static const char NAMES[][4] = {{"styp"}, {"sidx"}, {"emsg"}, {"prft"}, {"moof"}, {"mdat"}};
+  for (bool awaits_data = false;;) {
+    uint8_t header[BOX_HEADER_BYTES];
+    container_peek(file, at, header, sizeof header);
+    int64_t size = big32(header), left = file->stream.end - at;
+    bool is_part = false;
+    for (size_t i = 0; i < FF_ARRAY_ELEMS(NAMES); i++) is_part |= memcmp(header + 4, NAMES[i], 4) == 0;
+    if (left < BOX_HEADER_BYTES && big16(header) == 0 && size > 0) return true;
+    if (!is_part) return awaits_data;
+    if (size > left) return true;
+    if (size < BOX_HEADER_BYTES) return false;
+    awaits_data = memcmp(header + 4, "moof", 4) == 0;
+    at += size;
+  }
+}
+
+bool lacks_fragments(container *file) {
+  int64_t demuxers_position = file->source.position, end = end_of_packets(file);
+  bool lacks = end > file->stream.end || runs_into_zeros(file, end) || has_part_of_a_fragment(file, end) ||
+               lists_later_fragment(file, end);
+  file->source.position = demuxers_position;
+  return lacks;
+}

@@ -1,0 +1,21 @@
+# A clip that was trimmed into fragments began before its cut
+
+## How it showed
+
+A clip made by `ffmpeg -ss 1.4 -c copy -movflags frag_keyframe+delay_moov` has an edit that begins at 1.4 s. We began 0.4 s sooner, at the keyframe, as FFmpeg 5.1 does.
+
+## Cause
+
+In fragments, the demuxer does not hide what comes before an edit. It only gives it negative times.
+
+## Fix
+
+Those frames are hidden, and that sound is skipped. Up to 4,096 samples are an encoder's delay, and are still played, so that ordinary files stay in step with `ffmpeg`.
+
+## Test
+
+`aClipThatWasTrimmedIntoFragmentsBeginsAtTheCut`, in `EditedClipsTest` and in `TranscodeTest`, which fail with the old modules. No preview of a real clip changed.
+
+## Cost
+
+None that we saw.

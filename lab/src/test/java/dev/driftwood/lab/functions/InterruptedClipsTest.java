@@ -1,0 +1,97 @@
+package dev.driftwood.lab.functions;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clips that have no index of all their frames, so that only their end shows whether they are whole. */
+class InterruptedClipsTest {
+    private static final String CLIP = "-f lavfi -i testsrc=s=64x64:r=25:d=3 -f lavfi -i sine=d=3 -pix_fmt yuv420p -g 12 ";
+    private static final int KEYFRAMES_APART_MS = 480;
+
+    private static Workbench bench;
+
+    @BeforeAll
+    static void makeClips(@TempDir Path folder) {
+        bench = new Workbench(folder);
+        bench.ffmpeg(CLIP + "-movflags frag_keyframe+empty_moov fragments.mp4");
+        bench.ffmpeg(CLIP + "-movflags frag_keyframe+dash+global_sidx listed.mp4");
+        bench.ffmpeg(CLIP + "-deadline realtime clip.webm");
+    }
+
+    private static Workbench.Ran preview(String clip, String options) {
+        return bench.run("preview", "'source': 'b/" + clip + "', 'output': 'b/out.png', 'max_side': 16, " + options);
+    }
+
+    private static Workbench.Ran transcode(String clip) {
+        return bench.run("transcode", "'source': 'b/" + clip + "', 'output': 'b/out.mp3'");
+    }
+
+    private static int thirdFragmentOf(String clip) {
+        String text = new String(bench.read(clip), ISO_8859_1);
+        return text.indexOf("moof", text.indexOf("moof", text.indexOf("moof") + 1) + 1) - 4;
+    }
+
+    private static void assertIsRefused(String clip) {
+        preview(clip, "'at_ms': 2500").assertFailedWithoutWriting("bad_media", "truncated");
+        preview(clip, "'at_ms': 2500, 'keyframe': true").assertFailedWithoutWriting("bad_media", "truncated");
+        transcode(clip).assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    /** In the sound that ends one fragment, and in the header of the next. */
+    @ParameterizedTest
+    @ValueSource(strings = {"fragments.mp4", "listed.mp4"})
+    void aClipThatEndsWithinAFragmentFails(String clip) {
+        for (int offset : List.of(-100, 12, 24)) {
+            int at = thirdFragmentOf(clip) + offset;
+            bench.derive(clip, "cut", file -> Arrays.copyOf(file, at));
+            assertIsRefused("cut");
+            bench.derive(clip, "zeroed", file -> Forgery.zeroedFrom(file, at));
+            assertIsRefused("zeroed");
+        }
+    }
+
+    @Test
+    void aClipMayEndBetweenTwoFragmentsUnlessItListsMore() {
+        bench.derive("fragments.mp4", "shorter", file -> Arrays.copyOf(file, thirdFragmentOf("fragments.mp4")));
+        assertThat(transcode("shorter").result().path("length_ms").asInt()).isBetween(800, 1100);
+
+        bench.derive("listed.mp4", "cut", file -> Arrays.copyOf(file, thirdFragmentOf("listed.mp4")));
+        assertIsRefused("cut");
+    }
+
+    @Test
+    void aWebmThatIsCutShortGivesNoEarlierKeyframeInPlaceOfALostOne() {
+        bench.derive("clip.webm", "cut", Forgery::firstHalf);
+        assertIsRefused("cut");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fragments.mp4", "listed.mp4", "clip.webm"})
+    void aWholeClipGivesItsNearestKeyframe(String clip) {
+        for (int atMs : List.of(300, 1300, 2100, 2500, 2990)) {
+            var result = preview(clip, "'keyframe': true, 'at_ms': " + atMs).result();
+            assertThat(result.path("at_ms").asInt())
+                    .isEqualTo((atMs + KEYFRAMES_APART_MS / 2) / KEYFRAMES_APART_MS * KEYFRAMES_APART_MS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fragments.mp4", "listed.mp4", "clip.webm"})
+    void paddingOrTextMayFollowAWholeClip(String clip) {
+        String whole = transcode(clip).printed();
+        for (String rest : List.of("head -c 5000 /dev/zero", "echo '--boundary--'")) {
+            bench.shell("(cat " + clip + "; " + rest + ") >padded");
+            assertThat(transcode("padded").printed()).isEqualTo(whole);
+            preview("padded", "'at_ms': 2990").result();
+        }
+    }
+}
