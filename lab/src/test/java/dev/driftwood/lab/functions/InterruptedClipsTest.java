@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clips that have no index of all their frames, so that only their end shows whether they are whole. */
 class InterruptedClipsTest {
-    private static final String CLIP = "-f lavfi -i testsrc=s=64x64:r=25:d=3 -f lavfi -i sine=d=3 -pix_fmt yuv420p -g 12 ";
+    private static final String CLIP =
+            "-f lavfi -i testsrc=s=64x64:r=25:d=3 -f lavfi -i sine=d=3 -pix_fmt yuv420p -g 12 ";
     private static final int KEYFRAMES_APART_MS = 480;
 
     private static Workbench bench;

@@ -290,8 +290,8 @@ class UnusualPicturesTest {
     @ParameterizedTest
     @ValueSource(strings = {"-z 0", "-m 1 -low_memory -segments 1"})
     void aFlatWebpMayEndInZerosOfItsOwn(String options) {
-        bench.shell("convert photo.ppm -resize 25% -background black -extent 900x1400 flat.png;"
-                + " cwebp -quiet " + options + " flat.png -o flat.webp");
+        bench.shell("convert photo.ppm -resize 25% -background black -extent 900x1400 flat.png;" + " cwebp -quiet "
+                + options + " flat.png -o flat.webp");
         assertThat(bench.read("flat.webp")).endsWith(new byte[16]);
         thumbnail("flat.webp", "'max_side': 100").assertLooksLike(thumbnail("flat.png", "'max_side': 100"));
     }
@@ -301,10 +301,7 @@ class UnusualPicturesTest {
         bench.shell("cwebp -quiet photo.ppm -o plain.webp");
         byte[] near = Forgery.exif(6, ByteOrder.BIG_ENDIAN);
         var far = ByteBuffer.allocate(9030).put(near, 0, 4).putInt(9000).put(9000, near, 8, 30);
-        bench.derive(
-                "plain.webp",
-                "turned.webp",
-                file -> Forgery.webpWithExif(file, 384, 256, far.array()));
+        bench.derive("plain.webp", "turned.webp", file -> Forgery.webpWithExif(file, 384, 256, far.array()));
         thumbnail("turned.webp", "'max_side': 384").assertLooksLike(onWhite("photo.ppm -rotate 90 +repage"));
     }
 
