@@ -2,7 +2,7 @@
 
 ## How it showed
 
-It was found by reading. A cluster of one or two storage nodes grows, and the new node dies while it is a listener. All voters are up, but no file can be committed until the move is called off.
+It was found by reading, and then shown with real nodes. A third joined a cluster of two, and was killed while it was a listener of some shards. Six seconds later 32 of 60 uploads got 503, although all voters were up.
 
 ## Cause
 
@@ -14,7 +14,7 @@ A dead listener is dropped whenever the living voters are no more than a majorit
 
 ## Test
 
-`MoveTest.aDeadListenerIsDroppedFromAGroupThatHasNoVoterToSpare` was seen to fail without the fix.
+`MoveTest.aDeadListenerIsDroppedFromAGroupThatHasNoVoterToSpare` was seen to fail without the fix. The run with real nodes now saves all 60.
 
 ## Cost
 
