@@ -25,3 +25,6 @@ A field in `BarrierRequest`. Two old replicas that reach only each other still s
 ## What was tried against it
 
 A second reader read the change, and found nothing.
+
+On three real nodes, two were paused, the third was revived and overwrote 24 keys, and one of the two was resumed. All 5,708 reads through it gave the new values, as did every node once the other was back.
+The survivor had missed no election in that run.

@@ -33,3 +33,6 @@ counts in no read with one peer alone, where it did until the next election. No 
 
 A second reader read the fix and found no new bug. The changed test had to change: a node waits a second for silent peers before it shows its generation, and only then can the 4.2 s of a lease begin, which is over 5 s.
 It now allows just one lease more than it did, and also forbids a start during that lease.
+
+On five real nodes, one was paused with a peer, and a copy of its disk was started at another address. 40 keys were overwritten, 10 of them in the shards of both. Then only those two ran, and none of 160 reads through them was answered.
+With all running, every key had its new value. Both copies of the disk had retired, which costs a repair that one of them could have spared.
