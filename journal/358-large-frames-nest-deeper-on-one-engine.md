@@ -29,7 +29,7 @@ Functions with 69 and with 1,000 intermediate values nest 49,900 calls, and one 
 
 ## Cost
 
-A guest thread has 256 MiB of address space, which is paid for only as it is used. Each call of a function that calls others adds to one more counter and subtracts from it, and preparing decodes each function twice more. Neither was measured.
+A guest thread has 256 MiB of address space, which is paid for only as it is used. Each call of a function that calls others adds to one more counter and subtracts from it, and preparing decodes each function twice more. Neither was measured. The JVM engine has a new name, since its earlier code passes other weights.
 
 ## What was tried against it
 

@@ -90,7 +90,7 @@ public final class JvmEngine implements Engine {
 
     @Override
     public String name() {
-        return "jvm-10";
+        return "jvm-11";
     }
 
     @Override
