@@ -9,7 +9,9 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -52,10 +54,22 @@ public final class Logging extends ContextAwareBase implements Configurator {
         appender.setContext(context);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
+        appender.addFilter(new Filter<>() {
+            @Override
+            public FilterReply decide(ILoggingEvent event) {
+                return isEchoOfAFailedOpening(event) ? FilterReply.DENY : FilterReply.NEUTRAL;
+            }
+        });
         appender.start();
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
         root.detachAndStopAllAppenders();
         root.addAppender(appender);
+    }
+
+    /** Ratis says this, without a cause, before it throws. Whoever opens the replica reports the cause, and mends a damaged log. */
+    private static boolean isEchoOfAFailedOpening(ILoggingEvent event) {
+        return event.getLoggerName().startsWith(RATIS)
+                && event.getFormattedMessage().endsWith("-RaftServerProxy has failed (STARTING -> EXCEPTION)");
     }
 
     /** Sets how much Driftwood's own code says. At {@code trace}, libraries say more too. */
