@@ -21,6 +21,7 @@ import dev.driftwood.invocation.host.BurstGate;
 import dev.driftwood.invocation.host.Claims;
 import dev.driftwood.invocation.host.Endings;
 import dev.driftwood.invocation.host.Host;
+import dev.driftwood.invocation.host.RefusalPace;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.statistics.InvocationStatistics;
 import dev.driftwood.invocation.tracing.Tracing;
@@ -77,6 +78,7 @@ public final class Invocations {
     private final Budget memory;
     private final Tracing tracing;
     private final SlowStart slowStart;
+    private final RefusalPace refusals;
     private final SpeculationBudget speculation = new SpeculationBudget();
     private final SecureRandom seeds = new SecureRandom();
 
@@ -107,6 +109,11 @@ public final class Invocations {
         this.memory = memory;
         this.tracing = tracing;
         this.slowStart = slowStart;
+        refusals = new RefusalPace(
+                slowStart::isCold,
+                memory.part("held refusals", memory.capacityBytes() / 16),
+                System::nanoTime,
+                time -> Deadline.after(time).pause(time));
     }
 
     public NewIds newIds() {
@@ -115,7 +122,12 @@ public final class Invocations {
 
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
-        return invoke(request, Optional.empty(), wait);
+        InvocationReply reply = invoke(request, Optional.empty(), wait);
+        if (reply instanceof InvocationReply.Refused(Reason reason, _)
+                && (reason == Reason.OVERLOADED || reason == Reason.UNAVAILABLE)) {
+            refusals.await(bytesToWait(request));
+        }
+        return reply;
     }
 
     /** Whether an invocation of the function that nobody waits for may be sent now. If so it is counted. It never blocks. */
@@ -162,8 +174,7 @@ public final class Invocations {
             unresolved =
                     new InvocationReply.Refused(Reason.UNAVAILABLE, "cannot look the function up: " + e.getMessage());
         }
-        Optional<Budget.Lease> lease = memory.tryTake(
-                WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length());
+        Optional<Budget.Lease> lease = memory.tryTake(bytesToWait(request));
         if (lease.isEmpty()) {
             return overloaded();
         }
@@ -178,6 +189,10 @@ public final class Invocations {
                     ? new InvocationReply.Unknown(why)
                     : new InvocationReply.Refused(Reason.UNAVAILABLE, why);
         }
+    }
+
+    private static long bytesToWait(InvocationRequest request) {
+        return WAITER_BYTES + ARGUMENT_WEIGHT * request.arguments().length();
     }
 
     /** The invocation's record, if any send of the id has been accepted. */

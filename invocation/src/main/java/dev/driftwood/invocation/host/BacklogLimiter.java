@@ -24,6 +24,9 @@ import java.util.function.Supplier;
  * the wait for a thread falls. Nor does it apply to a burst, which drains by itself: it applies on a node that has just
  * started, and to a flow that has an overdue invocation, and then for as long as it keeps refusing.
  *
+ * <p>A cold node that lags far can finish only a few calls a second, of all flows together, and its forecasts do not show that.
+ * So it has only a few unfinished in all.
+ *
  * <p>A function that writes many times is bounded always. Its invocations all advance together, one write at a time, so none
  * of too large a burst would end, and the first sign of that would come after all had been accepted.
  */
@@ -49,6 +52,9 @@ public final class BacklogLimiter {
 
     private static final Duration CONGESTED_LAG = Duration.ofMillis(10);
     private static final int STEEPNESS = 4;
+
+    /** A commit waits about six times, and a call makes several. */
+    private static final Duration FAR_LAG = Duration.ofMillis(100);
 
     /** The wait for a thread flickers. A flood would get in through each dip, and a burst would make its own peak. */
     private static final Duration LAG_HALF_LIFE = Duration.ofSeconds(1);
@@ -137,7 +143,10 @@ public final class BacklogLimiter {
         boolean isBounded = isCold.getAsBoolean()
                 || backlog.hasOneOlderThan(drainTime)
                 || now - backlog.refusedAt < DRAIN_TIME.toNanos();
-        if (isFull && isBounded) {
+        boolean isOverwhelmed = isCold.getAsBoolean()
+                && backlogsBySend.size() >= LEAST_BACKLOG
+                && meanLagNanos.valueAt(now) >= (double) FAR_LAG.toNanos();
+        if ((isFull && isBounded) || isOverwhelmed) {
             backlog.refusedAt = now;
             return false;
         }

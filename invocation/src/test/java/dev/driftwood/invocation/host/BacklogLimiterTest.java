@@ -34,6 +34,19 @@ class BacklogLimiterTest {
     }
 
     @Test
+    void aColdNodeThatLagsFarTakesFewOfAllFlowsTogetherUntilItHasCaughtUp() {
+        isCold = true;
+        lag = Duration.ofMillis(300);
+        assertThat(offer(FLOW, 3)).hasSize(3);
+        assertThat(offer(Flow.ofInvocations("probe"), 3)).hasSize(1);
+        assertThat(offer(Flow.ofInvocations("append"), 3)).isEmpty();
+
+        lag = CONGESTED;
+        pass(Duration.ofSeconds(5));
+        assertThat(offer(Flow.ofInvocations("append"), 3)).hasSize(3);
+    }
+
+    @Test
     void aSendThatLeftNothingRunningOnlyGivesItsPlaceBack() {
         isCold = true;
         offer(FLOW, 500).forEach(send -> limiter.remove(send, false));

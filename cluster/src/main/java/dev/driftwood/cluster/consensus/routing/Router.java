@@ -52,6 +52,9 @@ public final class Router {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
+    /** A cold node asks every group at once, and would keep the others too busy to elect their leaders. */
+    private static final Duration LONGEST_PAUSE_WHILE_COLD = Duration.ofMillis(500);
+
     /** With less time than this, a command would only be left in doubt. */
     private static final Duration SHORTEST_USEFUL_TRY = Duration.ofMillis(5);
 
@@ -286,7 +289,8 @@ public final class Router {
         return Request.newBuilder().setGroup(group.value());
     }
 
-    private static Duration longer(Duration pause) {
-        return Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
+    private Duration longer(Duration pause) {
+        Duration longest = host.isCold().getAsBoolean() ? LONGEST_PAUSE_WHILE_COLD : LONGEST_PAUSE;
+        return Collections.min(List.of(pause.multipliedBy(2), longest));
     }
 }

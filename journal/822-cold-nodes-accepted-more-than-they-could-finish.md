@@ -1,0 +1,23 @@
+# Cold nodes accepted far more than they could finish
+
+## How it showed
+
+`./driftwood chaos --seed 514 --storage 9` killed ten nodes that shared eight cores. In the 20 s after their elections, about three calls a second succeeded and commits took seconds, but calls were still accepted.
+It broke FINISHED 48 times, ANSWER 3 times, and PROGRESS.
+
+## Cause
+
+By reading. An async call leaves the slow start's count as soon as it is accepted. The check for calls that write often goes by their last endings, and a cold node has seen none. `BacklogLimiter` does apply, but allows four for each flow at each
+gateway, which here was over 300 in all.
+
+## Fix
+
+While a cold node lags by 100 ms or more, it has only four calls unfinished, of all flows together. A dead shard adds nothing to that lag, so it shuts out no calls to healthy ones.
+
+## Test
+
+`BacklogLimiterTest.aColdNodeThatLagsFarTakesFewOfAllFlowsTogetherUntilItHasCaughtUp`, which fails without the fix.
+
+## Cost
+
+More 429s in the first minute on crowded cores. Calls that wait for one lock show no lag, so [that case](580-new-calls-competed-with-those-from-before-a-restart.md) is still open.
