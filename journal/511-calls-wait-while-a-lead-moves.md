@@ -1,23 +1,31 @@
-# Calls wait while a shard's lead moves (open)
+# Calls wait while a shard's lead moves (partly mended)
 
 ## How it showed
 
-`./driftwood chaos --seed 526` broke ISOLATED with 11 late calls during a drain.
+`./driftwood chaos --seed 526` broke ISOLATED with 11 late calls during a drain. In a campaign on crowded cores, 59 of 176 hand-overs had no leader yet when their 800 ms were over.
+With seed 10003, two leads were handed to a node whose disk had turned slow a second before, and both hand-overs timed out.
 
 ## Cause
 
-Not proved for that campaign, which our four cores could not run without saturating. A drain moves every lead of a node, and a shard takes no write from the start of a hand-over until its
-successor has been elected. In another campaign on crowded cores, 59 of 176 hand-overs had no leader yet when their 800 ms were over, and some left their shard without one for seconds.
-Seed 514 was late during a stalled disk, which [505](505-a-leader-with-a-slow-disk-held-up-its-shards.md) may explain. It was not run again.
+A shard takes no write from the start of a hand-over until its successor has been elected, and a hand-over cannot be taken back. The successor and a majority must each sync a vote and have it witnessed.
+A leader asked only the successor, and only about its past. A node whose disk has just slowed down does not know that yet, and the other voters were not asked at all.
+
+That this was the cause in seed 526 is not proved. The faults of a seed depend on how long each one lasts, and our runs of it dealt no drain.
 
 ## Fix
 
-None was built. Raft has no leader between two terms, so the gap can be made rarer or shorter, but not closed. A node could keep a lead until its successor has warmed up.
+The election is rehearsed while the shard still takes writes (`Rehearsal`). The successor and a majority must sync their ledgers and hear from their witnesses within half a second. Otherwise the lead stays, and the leader
+asks again. A leader that is drained waits up to 20 s. One whose own disk is slow needs only a quick successor, and one that is stopping, damaged, starved, flapping or out of room does not wait at all.
+
+**Still open:** a voter that turns slow between the rehearsal and its vote, and a leader that has to go although the voters stay slow. That gap cannot be closed. The old leader must have stopped before the new one
+commits, so some message between them is on the path of a write, and it may be delayed by any amount once it is too late to turn back. Taking the lead back is another election.
 
 ## Test
 
-`ElectionsTest.aWriteIsOnTimeWhileTheLeadMovesToASuccessorWhoseElectionIsSlow` holds the votes back, and is expected to fail.
+`ElectionsTest.aLeadStaysWhereItIsWhileItsSuccessorWouldBeSlowToBeElected` fails without the fix. `butALeaderThatHasToLeaveDoesSoInTheEnd` has the other side.
+`aWriteIsOnTimeWhileTheLeadMovesToASuccessorWhoseElectionIsSlow` holds the votes back after a good rehearsal, and is still expected to fail.
 
 ## Cost
 
-None.
+One more sync on each voter's node for a hand-over, which begins up to 0.2 s later. On slow nodes, leads stay uneven, and a drain takes up to 20 s longer.
+`StatusRequest` and `Status` each have a new field.

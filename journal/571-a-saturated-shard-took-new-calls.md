@@ -20,7 +20,7 @@ commits slow, but what waited through it can still be finished, so it takes a sl
 
 **Still open:** commits of over 7 s, since none of the three [can go](510-starved-nodes-end-invocations-late.md). Writes of objects are not refused, and the slow disk also
 keeps the logs of shards that do not need it. A home that has sent the shard no command of its own does not know that it is slow, and gives up after 18 s.
-And when all six disks of a cluster were slowed, some homes lost their leaders and did nothing for about 20 s, and eleven outcomes took up to 44 s. Where that time went was not traced.
+And when all six disks of a cluster were slowed, some homes lost their leaders and did nothing for about 20 s, and eleven outcomes took up to 44 s. [Entry 821](821-slow-disks-lost-their-leaders.md) traces such idle homes.
 
 ## Test
 

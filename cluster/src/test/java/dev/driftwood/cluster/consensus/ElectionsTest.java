@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.server.RaftServer;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
@@ -61,7 +64,53 @@ class ElectionsTest {
         }
     }
 
-    /** A drain moves every lead of a node. The votes stand still here, as they do for a while on cold or crowded nodes. */
+    @Test
+    void aLeadStaysWhereItIsWhileItsSuccessorWouldBeSlowToBeElected() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            var isSlow = new AtomicBoolean(true);
+            var offers = new AtomicInteger();
+            var wasToldToStand = new AtomicBoolean();
+            slowDownRehearsals(cluster.node(1), isSlow, offers);
+            cluster.node(1).tap(Raft.MESSAGE, (request, caller, node) -> {
+                wasToldToStand.compareAndSet(false, request.getKind() == Envelope.Kind.TAKE_OVER);
+                return node.handle(request, caller);
+            });
+
+            cluster.want(cluster.node(1), cluster.node(0), cluster.node(2));
+            // It may also win an ordinary election.
+            cluster.runUntil(() -> offers.get() >= 3 || cluster.node(1).leads());
+            assertThat(wasToldToStand).isFalse();
+
+            isSlow.set(false);
+            cluster.settle();
+        }
+    }
+
+    @Test
+    void butALeaderThatHasToLeaveDoesSoInTheEnd() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            slowDownRehearsals(cluster.node(1), new AtomicBoolean(true), new AtomicInteger());
+            slowDownRehearsals(cluster.node(2), new AtomicBoolean(true), new AtomicInteger());
+
+            cluster.want(cluster.node(1), cluster.node(2));
+
+            cluster.runUntil(() -> !cluster.node(0).leads());
+        }
+    }
+
+    private static void slowDownRehearsals(TestCluster.Node voter, AtomicBoolean isSlow, AtomicInteger rehearsals) {
+        voter.tap(LocalReplica.STATUS, (request, caller, node) -> {
+            if (request.getRehearses() && isSlow.get()) {
+                Thread.sleep(Duration.ofSeconds(1));
+                rehearsals.incrementAndGet();
+            }
+            return node.handle(request, caller);
+        });
+    }
+
+    /** The votes stand still here, as they do if a disk or a node turns slow just after the rehearsal. */
     @Test
     @ExpectedToFail(issue = "Calls can be late while a shard's lead moves", with = "confirmed within a second")
     void aWriteIsOnTimeWhileTheLeadMovesToASuccessorWhoseElectionIsSlow() throws Exception {

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -17,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SlowDisksTest {
     private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
     private static final Duration SLOW_VOTE = Duration.ofMillis(1500);
+    private static final Duration LONGER_THAN_A_CALL = Duration.ofSeconds(4);
 
     private static final Rpc<Request, Reply> PROPOSE =
             Rpc.of("group.propose", Lane.CONTROL, Request.parser(), Reply.parser());
@@ -93,7 +97,47 @@ class SlowDisksTest {
     }
 
     @Test
+    void aSoundLeaderKeepsItsLeadWhileSlowFollowersTakeLongerThanItsCallsLast() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            List<Node> followers = List.of(cluster.node(1), cluster.node(2));
+            followers.forEach(this::slowDown);
+            cluster.runUntil(() -> followers.stream().allMatch(follower -> knowsOf(leader, follower))
+                    && electionTimeoutMillis(leader) > 4000
+                    && leader.leads());
+            long term = leader.replica().orElseThrow().term();
+            for (Node follower : followers) {
+                follower.tap(Raft.MESSAGE, (request, caller, node) -> {
+                    Envelope reply = node.handle(request, caller);
+                    if (request.getKind() == Envelope.Kind.APPEND && !isOver.get()) {
+                        Deadline.after(LONGER_THAN_A_CALL).pause(LONGER_THAN_A_CALL);
+                    }
+                    return reply;
+                });
+            }
+
+            assertThatThrownBy(() -> leader.append("waits", Duration.ofSeconds(9)))
+                    .isInstanceOf(GroupFailure.class);
+
+            boolean keptItsLead = leader.leads() && leader.replica().orElseThrow().term() == term;
+            assertThat(keptItsLead || leader.transport().ownDisk().hasBeenSlow())
+                    .as("it kept its lead, unless the real disk has been slow")
+                    .isTrue();
+        }
+    }
+
+    @Test
     void theOnlySoundDiskTakesTheLeadAlthoughTheVotesTakeSeconds() throws Exception {
+        electTheOnlySoundDisk(_ -> SLOW_VOTE);
+    }
+
+    @Test
+    void evenIfEachVoteThatMustBeSyncedTakesSixSeconds() throws Exception {
+        electTheOnlySoundDisk(vote -> vote.getPreVote() ? Duration.ZERO : Duration.ofSeconds(6));
+    }
+
+    private void electTheOnlySoundDisk(Function<RequestVoteRequestProto, Duration> timeForVote) throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node first = cluster.node(0);
@@ -106,7 +150,9 @@ class SlowDisksTest {
             slow.tap(Raft.MESSAGE, (request, caller, node) -> {
                 Envelope reply = node.handle(request, caller);
                 if (request.getKind() == Envelope.Kind.VOTE) {
-                    Deadline.after(SLOW_VOTE).pause(SLOW_VOTE);
+                    Duration time = timeForVote.apply(
+                            RequestVoteRequestProto.parseFrom(request.getBody().toByteArray()));
+                    Deadline.after(time).pause(time);
                 }
                 return reply;
             });

@@ -11,9 +11,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ record Candidacy(
         Configurations configurations,
         Object election,
         Object wrapper,
-        boolean votesAreSlow)
+        Optional<TimeDuration> patience)
         implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");
@@ -41,9 +43,9 @@ record Candidacy(
     /**
      * Call it before asking for any vote. Returns false if no election is under way any more.
      *
-     * @param votesAreSlow whether to wait for them for longer than an election timeout
+     * @param patience how long to wait for them, if not for an election timeout
      */
-    static boolean guard(RaftServer.Division division, Configurations configurations, boolean votesAreSlow) {
+    static boolean guard(RaftServer.Division division, Configurations configurations, Optional<TimeDuration> patience) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -51,7 +53,7 @@ record Candidacy(
         synchronized (election) {
             Object wrapper = read(WRAPPER, election);
             if (!Proxy.isProxyClass(wrapper.getClass())) {
-                var guarded = new Candidacy(division, configurations, election, wrapper, votesAreSlow);
+                var guarded = new Candidacy(division, configurations, election, wrapper, patience);
                 Class<?>[] face = {WRAPPER.getType()};
                 write(WRAPPER, election, Proxy.newProxyInstance(ELECTION.getClassLoader(), face, guarded));
             }
@@ -61,8 +63,8 @@ record Candidacy(
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
-        if (votesAreSlow && method.getName().equals("getRandomElectionTimeout")) {
-            return ElectionTimeout.WHEN_SLOW;
+        if (patience.isPresent() && method.getName().equals("getRandomElectionTimeout")) {
+            return patience.get();
         }
         method.setAccessible(true);
         try {

@@ -17,13 +17,19 @@ final class ElectionTimeout {
     private static final TimeDuration USUAL = time(RatisSettings.LONGEST_ELECTION_TIMEOUT);
     static final TimeDuration WHEN_SLOW = time(Duration.ofSeconds(5));
 
+    /** A vote takes three syncs, and one that is given up on is cast anew in another term. */
+    static final Duration FOR_A_SLOW_DISKS_VOTE = Duration.ofSeconds(10);
+
+    /** A slow disk's answer to its leader may take this long, and until then the leader sends it no heartbeat. */
+    static final Duration FOR_A_SLOW_DISKS_ANSWER = Duration.ofSeconds(4);
+
     private ElectionTimeout() {}
 
     static void set(RaftServer.Division division, boolean isSlow) {
         Internals.write(LONGEST, division.properties(), isSlow ? WHEN_SLOW : USUAL);
     }
 
-    private static TimeDuration time(Duration duration) {
+    static TimeDuration time(Duration duration) {
         return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

@@ -169,6 +169,7 @@ final class Inbound {
                 Hush.restartElectionTimer(division, Cadence.STARVED_INTERVAL.multipliedBy(2));
             }
             if (appended.getResult() == AppendResult.SUCCESS) {
+                standing.allowForOwnDisk();
                 // A heartbeat's reply acknowledges earlier entries too.
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;

@@ -87,7 +87,7 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         boolean canWait = request.getEntriesCount() > 0 && followers.isBatching(follower.division());
         request.setLeaderCommit(follower.cadence().commitToTell(committed, canWait));
 
-        Envelope answer = exchange(node, Envelope.Kind.APPEND, request.build());
+        Envelope answer = append(node, follower, request.build());
         var reply = AppendEntriesReplyProto.parseFrom(bodyOf(answer));
         if (answer.getLacksState() && reply.getResult() != AppendResult.NOT_LEADER) {
             bringUpTo(
@@ -115,6 +115,21 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         return reply;
     }
 
+    /** A leader that hears from no majority steps down. If only slow disks keep them, a sound leader is the best to be had. */
+    private Envelope append(NodeId node, Follower follower, AppendEntriesRequestProto request) throws IOException {
+        try {
+            return exchange(node, Envelope.Kind.APPEND, request, CALL_TIMEOUT);
+        } catch (Undelivered e) {
+            boolean isOnlySlow = follower.isVoter()
+                    && host.liveness().hasSlowDisk(node)
+                    && !host.liveness().isSuspect(node);
+            if (isOnlySlow && !standing().hasSlowDisk() && host.witnesses().isVouchedFor()) {
+                follower.answered();
+            }
+            throw e;
+        }
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         Standing own = standing();
@@ -129,14 +144,16 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         if (!request.getPreVote() && (term <= own.lastDoubtfulTerm() || !own.awaitVoteWitnessed(term))) {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
-        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request)));
+        Duration timeout =
+                !request.getPreVote() && own.needsSlowDisk() ? ElectionTimeout.FOR_A_SLOW_DISKS_VOTE : CALL_TIMEOUT;
+        return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, timeout)));
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         NodeId successor = recipient(request.getServerRequest());
-        return StartLeaderElectionReplyProto.parseFrom(bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request)));
+        return StartLeaderElectionReplyProto.parseFrom(bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, CALL_TIMEOUT)));
     }
 
     /** Ratis means to send a file. What it needs to know is that the follower holds the entry that the file stands for. */
@@ -167,14 +184,14 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         return followers.enlist(division, leader, info).appender();
     }
 
-    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message) throws IOException {
+    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Duration timeout) throws IOException {
         Standing own = standing();
         if (!own.isCleared()) {
             throw new Undelivered("this disk has not been cleared");
         }
         try {
             Envelope request = own.enclose(kind, message);
-            Envelope reply = host.transport().call(peer, Raft.MESSAGE, request, Deadline.after(CALL_TIMEOUT));
+            Envelope reply = host.transport().call(peer, Raft.MESSAGE, request, Deadline.after(timeout));
             own.receivedFrom(peer, reply);
             followers.noteDisk(peer, reply.getDisk(), reply.getHeadroom());
             return reply;

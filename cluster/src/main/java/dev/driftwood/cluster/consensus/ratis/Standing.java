@@ -17,6 +17,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.TimeDuration;
 
 /** What a replica has promised, and whether it may promise more. Every message to or from a peer passes this way. */
 final class Standing {
@@ -101,8 +102,10 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        boolean votesAreSlow = needsSlowDisk() || host.isCold().getAsBoolean();
-        return Candidacy.guard(division, new Configurations(division, state), votesAreSlow);
+        Optional<TimeDuration> patience = needsSlowDisk()
+                ? Optional.of(ElectionTimeout.time(ElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
+                : Optional.of(ElectionTimeout.WHEN_SLOW).filter(_ -> host.isCold().getAsBoolean());
+        return Candidacy.guard(division, new Configurations(division, state), patience);
     }
 
     /** Whether the group has no majority without a slow disk. */
@@ -112,6 +115,13 @@ final class Standing {
 
     boolean hasSlowDisk() {
         return host.liveness().hasSlowDisk(host.self());
+    }
+
+    /** Call it before waiting for witnesses. A slow follower must not take its own delay for its leader's silence. */
+    void allowForOwnDisk() {
+        if (hasSlowDisk()) {
+            Hush.restartElectionTimer(division, ElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        }
     }
 
     /**
@@ -160,10 +170,20 @@ final class Standing {
                 .isPresent();
     }
 
-    /** Whether its vote in {@code term} may count now. */
+    /** Whether its vote in {@code term} may count now. A slow disk's round must wait for its ledger, and nobody asks twice. */
     boolean awaitVoteWitnessed(long term) {
-        Progress promise = progress();
-        return promise.getTerm() == term && promise.getVoted() && awaitWitnessed(Optional.of(promise));
+        Deadline deadline = Deadline.after(ElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        do {
+            Progress promise = progress();
+            if (promise.getTerm() != term || !promise.getVoted()) {
+                return false;
+            }
+            allowForOwnDisk();
+            if (awaitWitnessed(Optional.of(promise))) {
+                return true;
+            }
+        } while (hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed());
+        return false;
     }
 
     Envelope enclose(Envelope.Kind kind, MessageLite message) throws Refused {

@@ -53,6 +53,7 @@ public final class LocalReplica implements Replica {
     private final Raft raft;
     private final Proposer proposer;
     private final ReadBarrier barrier;
+    private final Rehearsal rehearsal;
     private final Compaction compaction;
     private final SnapshotReceiver snapshots;
     private final Timer commits;
@@ -76,6 +77,7 @@ public final class LocalReplica implements Replica {
         }
         proposer = new Proposer(this::commit, host.batching()::gap);
         barrier = new ReadBarrier(host, folder.group(), raft);
+        rehearsal = new Rehearsal(host, folder.group());
         compaction = new Compaction(state, raft, host.reserve());
         snapshots = new SnapshotReceiver(host, folder);
         commits = Timer.builder("driftwood.consensus.commit")
@@ -208,6 +210,10 @@ public final class LocalReplica implements Replica {
 
     ReadBarrier barrier() {
         return barrier;
+    }
+
+    Rehearsal rehearsal() {
+        return rehearsal;
     }
 
     Compaction compaction() {

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.Roster;
@@ -96,6 +97,9 @@ public record PeerService(
     private Status status(StatusRequest request) throws Refused {
         LocalReplica replica = replica(request.getGroup());
         upkeep.stir();
+        boolean rehearsed = request.getRehearses()
+                && !host.transport().ownDisk().isSlow()
+                && host.witnesses().awaitLedgerRound(Deadline.after(Rehearsal.TIME_ALLOWED));
         Roster roster = replica.context().roster();
         boolean sound = host.witnesses().isVouchedFor()
                 && !replica.isDamaged()
@@ -111,6 +115,7 @@ public record PeerService(
                 .setLeader(replica.leader().map(NodeId::toString).orElse(""))
                 .setDisk(host.reserve().levelNow())
                 .setSound(sound)
+                .setRehearsed(rehearsed)
                 .setFitToLead(fit)
                 .setKeepsUp(ambition.keepsUp() && host.transport().ownDisk().isBrisk())
                 .setTakesLead(request.getOffersLead()

@@ -39,7 +39,7 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
 
     void run() {
         Roster roster = replica.context().roster();
-        Optional<NodeId> successor = successor(roster);
+        Optional<NodeId> successor = successor(roster).filter(node -> isTimeToHandOver(node, roster));
         boolean done = successor.isPresent()
                 ? handOver(successor.get())
                 : Move.next(roster, plan, host.liveness()::isSuspect)
@@ -58,6 +58,17 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
 
     private boolean shunsLeading() {
         return host.shunsLeading() || replica.isDamaged();
+    }
+
+    /** A leader that can still serve its group waits for a moment at which the election will be quick. */
+    private boolean isTimeToHandOver(NodeId successor, Roster roster) {
+        boolean cannotServe = host.cannotLead()
+                || replica.isDamaged()
+                || host.transport().isFlapping()
+                || host.liveness().isStarved(host.self());
+        return cannotServe
+                || (!plan.wanted().contains(host.self()) && replica.rehearsal().hasKeptALeaverWaiting(replica.term()))
+                || replica.rehearsal().succeeds(successor, roster);
     }
 
     private Optional<NodeId> successor(Roster roster) {

@@ -101,6 +101,16 @@ public final class Witnesses implements AutoCloseable {
                 deadline.atMost(LONGEST_WAIT_FOR_A_PROMISE));
     }
 
+    /** Whether the ledger is synced once more, and its witnesses told, by the deadline. A disk that keeps none passes. */
+    public boolean awaitLedgerRound(Deadline deadline) {
+        if (!needsWitnesses() || !isCleared()) {
+            return true;
+        }
+        long before = counter();
+        reportSoon();
+        return Alarms.awaitUntil(() -> counter() > before, protocol::nextConfirmation, deadline);
+    }
+
     public boolean isVouchedFor() {
         return protocol.isVouchedFor() && node.isOpen();
     }
