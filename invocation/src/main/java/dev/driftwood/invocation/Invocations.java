@@ -123,8 +123,8 @@ public final class Invocations {
     /** @param wait how long to wait for the end once it is accepted; after that the record is returned as pending */
     public InvocationReply invoke(InvocationRequest request, Duration wait) {
         InvocationReply reply = invoke(request, Optional.empty(), wait);
-        if (reply instanceof InvocationReply.Refused(Reason reason, _)
-                && (reason == Reason.OVERLOADED || reason == Reason.UNAVAILABLE)) {
+        if (reply instanceof InvocationReply.Refused refused
+                && (refused.reason() == Reason.OVERLOADED || refused.reason() == Reason.UNAVAILABLE)) {
             refusals.await(bytesToWait(request));
         }
         return reply;

@@ -120,7 +120,8 @@ class SlowDisksTest {
             assertThatThrownBy(() -> leader.append("waits", Duration.ofSeconds(9)))
                     .isInstanceOf(GroupFailure.class);
 
-            boolean keptItsLead = leader.leads() && leader.replica().orElseThrow().term() == term;
+            boolean keptItsLead =
+                    leader.leads() && leader.replica().orElseThrow().term() == term;
             assertThat(keptItsLead || leader.transport().ownDisk().hasBeenSlow())
                     .as("it kept its lead, unless the real disk has been slow")
                     .isTrue();

@@ -153,7 +153,8 @@ final class Outbound implements RaftServerRpc, ServerFactory {
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
         NodeId successor = recipient(request.getServerRequest());
-        return StartLeaderElectionReplyProto.parseFrom(bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, CALL_TIMEOUT)));
+        return StartLeaderElectionReplyProto.parseFrom(
+                bodyOf(exchange(successor, Envelope.Kind.TAKE_OVER, request, CALL_TIMEOUT)));
     }
 
     /** Ratis means to send a file. What it needs to know is that the follower holds the entry that the file stands for. */
@@ -184,7 +185,8 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         return followers.enlist(division, leader, info).appender();
     }
 
-    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Duration timeout) throws IOException {
+    private Envelope exchange(NodeId peer, Envelope.Kind kind, MessageLite message, Duration timeout)
+            throws IOException {
         Standing own = standing();
         if (!own.isCleared()) {
             throw new Undelivered("this disk has not been cleared");

@@ -104,7 +104,8 @@ final class Standing {
     boolean guardElection() {
         Optional<TimeDuration> patience = needsSlowDisk()
                 ? Optional.of(ElectionTimeout.time(ElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
-                : Optional.of(ElectionTimeout.WHEN_SLOW).filter(_ -> host.isCold().getAsBoolean());
+                : Optional.of(ElectionTimeout.WHEN_SLOW)
+                        .filter(_ -> host.isCold().getAsBoolean());
         return Candidacy.guard(division, new Configurations(division, state), patience);
     }
 
