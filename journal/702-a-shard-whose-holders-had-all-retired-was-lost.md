@@ -30,3 +30,8 @@ The five nodes, after `trust` for the fifth and two calls of `revive`, were sett
 
 A new call, and new fields in `Revive` and `Revived`. Each such group takes about 2 s on its node, so the command may have to be repeated. If a group has no voter left, it waits up to 8 s more for silent nodes.
 A group that has a surviving voter still goes on from that, even if a retired copy is newer.
+
+## What was tried against it
+
+A second reader found [four ways in which a newer copy was passed over](902-a-revival-passed-over-newer-copies.md). A crash in the middle of taking a copy lost nothing, with a segment missing or cut short,
+since the retired folder is only linked and read (`aCrashWhileACopyIsBeingTakenLosesNothing`).

@@ -4,6 +4,7 @@ import static dev.driftwood.cluster.consensus.TestCluster.PATIENCE;
 import static dev.driftwood.cluster.consensus.TestCluster.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
@@ -15,6 +16,12 @@ import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.consensus.wire.Copies;
+import dev.driftwood.cluster.consensus.wire.Revive;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Rpc;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +40,9 @@ class RetiredCopiesTest {
             .filter(key -> HashRange.ALL.upperHalf().contains(KeyHash.of(key)))
             .findFirst()
             .orElseThrow();
+
+    private static final Rpc<Revive, Copies> COPIES =
+            Rpc.of("group.retired-copies", Lane.CONTROL, Revive.parser(), Copies.parser());
 
     @TempDir
     Path folder;
@@ -122,6 +132,137 @@ class RetiredCopiesTest {
         assertThat(revive()).containsExactly(SHARD, CHILD);
 
         assertThat(raiseChildsKey(c)).isEqualTo("2");
+    }
+
+    @Test
+    void aNewcomerThatHasMoreThanTheRetiredCopiesKeepsIt() throws Exception {
+        a.save("first");
+        Path ofB = backUp(b);
+        Path ofC = backUp(c);
+        cluster.retire(a);
+        a.holdsItsFiles = false;
+        cluster.want(b, c, a);
+        b.save("second");
+        cluster.runUntil(() -> a.localItems().contains("second"));
+        cluster.retire(b, c);
+        putInRetired(b, ofB);
+        putInRetired(c, ofC);
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        cluster.runUntil(() -> Stream.of(a, b, c).anyMatch(Node::leads));
+        assertThat(Stream.of(a, b, c).filter(Node::leads).findAny().orElseThrow().items()).containsOnly("first", "second");
+    }
+
+    /** While the map's group is down, the map has no successor to wait for. Here it has given up on that one. */
+    @Test
+    void aRunningNodeThatFailsToSayWhatItHasIsNotTakenToHaveNothing() throws Exception {
+        a.save("first");
+        Path backup = backUp(c);
+        a.save("second");
+        cluster.runUntil(() -> a.localItems().contains("second"));
+        a.isDeclaredLost = true;
+        cluster.retire(a, b, c);
+        FileTree.delete(b.folder.resolve("retired"));
+        putInRetired(c, backup);
+        var fails = new AtomicBoolean(true);
+        a.tap(COPIES, (request, caller, real) -> {
+            if (fails.get() && request.getFromRetiredCount() > 0) {
+                throw new IOException("the disk is too slow");
+            }
+            return real.handle(request, caller);
+        });
+
+        assertThatThrownBy(this::revive).isInstanceOf(NotApplied.class);
+
+        fails.set(false);
+        assertThat(revive()).containsExactly(SHARD);
+        assertThat(a.items()).containsOnly("first", "second");
+    }
+
+    @Test
+    void aChildIsNotBornAgainFromAnOldParentWhileItsOwnHolderMayReturn() throws Exception {
+        a.save("first");
+        Path beforeTheSplit = backUp(c);
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        cluster.runUntil(() -> !splits().isEmpty());
+        cluster.hearOf(splits().getFirst());
+        assertThat(raiseChildsKey(a)).isEqualTo("2");
+        cluster.runUntil(() -> Stream.of(a, b, c)
+                        .map(node -> node.replica(CHILD).map(Replica::context))
+                        .distinct()
+                        .count()
+                == 1);
+        Node d = cluster.startAnother();
+        cluster.want(b, c, d);
+        cluster.settle();
+        cluster.retire(a, b, c, d);
+        FileTree.delete(b.folder.resolve("retired"));
+        FileTree.delete(d.folder.resolve("retired"));
+        putInRetired(c, beforeTheSplit);
+        a.stop();
+        Set<String> names = Set.of("n0", "n1", "n2", "n3");
+
+        assertThatThrownBy(() -> c.groups().revive(names, Deadline.after(PATIENCE)))
+                .isInstanceOf(NotApplied.class);
+
+        a.start();
+        await().atMost(PATIENCE)
+                .ignoreExceptionsInstanceOf(CallFailed.class)
+                .untilAsserted(() -> c.call(a, COPIES, Revive.getDefaultInstance()));
+        assertThat(c.groups().revive(names, Deadline.after(PATIENCE))).containsExactly(SHARD, CHILD);
+        assertThat(raiseChildsKey(a)).isEqualTo("3");
+    }
+
+    /** A map that has been restored too may not know where the shard has moved. */
+    @Test
+    void noCopyIsTakenWhileANodeIsSilentThatNobodyHasGivenUp() throws Exception {
+        Node stranger = cluster.startAnother();
+        cluster.retire(a, b, c);
+        stranger.stop();
+
+        assertThatThrownBy(this::revive).isInstanceOf(NotApplied.class);
+
+        assertThat(c.groups().revive(Set.of("n0", "n1", "n2", "n3"), Deadline.after(PATIENCE)))
+                .containsExactly(SHARD);
+    }
+
+    @Test
+    void aCrashWhileACopyIsBeingTakenLosesNothing() throws Exception {
+        a.save("first");
+        cluster.retire(a, b, c);
+        FileTree.delete(b.folder.resolve("retired"));
+        FileTree.delete(c.folder.resolve("retired"));
+        a.stop();
+        OldDisksTest.copy(a.folder.resolve("retired/groups/" + SHARD.value()), a.shardFolder());
+        try (var files = Files.walk(a.shardFolder())) {
+            Files.delete(files.filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
+                    .findAny()
+                    .orElseThrow());
+        }
+        a.start();
+        cluster.runUntil(() -> a.replica().isPresent());
+
+        assertThat(revive()).containsExactly(SHARD);
+
+        assertThat(a.items()).containsOnly("first");
+    }
+
+    /** The copy has all that has been saved. */
+    private Path backUp(Node node) throws IOException, NotApplied {
+        List<String> saved = node.items();
+        cluster.runUntil(() -> node.localItems().containsAll(saved));
+        node.stop();
+        Path backup = OldDisksTest.copy(
+                node.shardFolder().getParent(), folder.resolve("backup-" + node.id().name()));
+        node.start();
+        cluster.settle();
+        return backup;
+    }
+
+    private static void putInRetired(Node node, Path backup) throws IOException {
+        FileTree.delete(node.folder.resolve("retired/groups"));
+        Files.move(backup, node.folder.resolve("retired/groups"));
     }
 
     private List<GroupId> revive() throws NotApplied {

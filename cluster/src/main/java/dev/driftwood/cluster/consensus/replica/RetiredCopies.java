@@ -17,6 +17,7 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,12 +47,15 @@ import org.slf4j.LoggerFactory;
  * <p>Why that is safe. Such a copy may be of any age, like any survivor, and the operator has accepted that. Its member's
  * promises do not bind, since it is another member that carries on, and in a new era. A copy counts only if the map names
  * its member as a voter, so none is from another cluster. And none counts while any node that answers is a voter by its own log.
+ *
+ * <p>Why no better copy is passed over. A replica that has no vote competes with the retired ones. Every running node must say
+ * what it has, and a silent one that may have more is waited for until it has been given up.
  */
 record RetiredCopies(ReplicaHost host, Replicas replicas) {
     private static final Logger log = LoggerFactory.getLogger(RetiredCopies.class);
     private static final Rpc<Revive, Copies> RPC =
             Rpc.of("group.retired-copies", Lane.CONTROL, Revive.parser(), Copies.parser());
-    private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(8);
 
     /** A revival does not always raise the term above those that it has lost. */
     private static final Comparator<LogPosition> BY_AGE = Comparator.<LogPosition>comparingInt(
@@ -87,7 +92,7 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
     }
 
     /** Looks for the newest copy of each group whose voters are all gone. */
-    Search search(ClusterMap map, Set<NodeId> gone, Deadline deadline) {
+    Search search(ClusterMap map, Set<NodeId> gone, Deadline deadline) throws NotApplied {
         List<Group> groups = map.groups().stream()
                 .filter(group -> gone.containsAll(group.voters()))
                 .toList();
@@ -95,7 +100,7 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         if (groups.isEmpty()) {
             return search;
         }
-        Map<Address, Copies> answers = ask(map, groups, deadline.atMost(SEARCH_TIMEOUT));
+        Map<Address, Copies> answers = ask(map, groups, deadline);
         for (Group group : groups) {
             if (answers.values().stream()
                     .anyMatch(answer ->
@@ -105,17 +110,27 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
             Optional<Found> newest = answers.entrySet().stream()
                     .flatMap(answer -> copiesOf(group.id(), answer.getKey(), answer.getValue()))
                     .max(Comparator.comparing(Found::end, BY_AGE).thenComparing(Found::holder));
-            List<NodeId> silent = mayHaveCarriedOn(group, map, gone)
-                    .filter(node -> answers.values().stream()
-                            .noneMatch(answer -> answer.getNode().equals(node.toString())))
+            List<NodeId> silent = Stream.concat(
+                            mayHaveCarriedOn(group, map, gone)
+                                    .filter(node -> answers.values().stream()
+                                            .noneMatch(answer -> answer.getNode().equals(node.toString()))),
+                            // The map may be too old to know where the group has moved.
+                            storageOf(map)
+                                    .filter(member -> !member.lost() && !answers.containsKey(member.address()))
+                                    .map(Member::id)
+                                    .filter(node -> !gone.contains(node)))
                     .toList();
-            if (newest.isEmpty()) {
-                search.unclaimed().add(group.id());
-            } else if (silent.isEmpty()) {
-                search.newest().add(newest.get());
-            } else {
+            if (!silent.isEmpty()) {
                 search.awaited().addAll(silent);
+            } else if (newest.isEmpty()) {
+                search.unclaimed().add(group.id());
+            } else {
+                search.newest().add(newest.get());
             }
+        }
+        if (!search.awaited().isEmpty()) {
+            // A parent would let go of keys that its child may turn out to lack. Only the map's group can end the wait.
+            search.newest().removeIf(copy -> !copy.group().equals(GroupId.MAP));
         }
         return search;
     }
@@ -127,7 +142,12 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
                 return false;
             }
             Copy copy = find(group).orElseThrow(() -> new NotApplied("there is no retired copy of " + group));
-            replicas.reviveFrom(copy.folder(), present, deadline);
+            Optional<LocalReplica> own = replicas.get(group).filter(replica -> replica.folder().equals(copy.folder()));
+            if (own.isPresent()) {
+                replicas.revive(own.get(), present, deadline);
+            } else {
+                replicas.reviveFrom(copy.folder(), present, deadline);
+            }
             return true;
         }
     }
@@ -155,13 +175,38 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         }
     }
 
-    private Map<Address, Copies> ask(ClusterMap map, List<Group> groups, Deadline deadline) {
+    /** Reading a node's copies can take long or fail, which must not pass for its having none. So a roll call comes first. */
+    private Map<Address, Copies> ask(ClusterMap map, List<Group> groups, Deadline deadline) throws NotApplied {
+        Deadline rollCall = deadline.atMost(ROLL_CALL_TIMEOUT);
+        Set<Address> addresses = storageOf(map).map(Member::address).collect(Collectors.toSet());
+        var running = new HashSet<>(Poll.of(addresses, address -> answers(address, rollCall))
+                .await(_ -> false, rollCall)
+                .keySet());
         Revive.Builder builder = Revive.newBuilder();
         groups.forEach(group -> builder.addFromRetired(group.id().value()));
         Revive request = builder.build();
-        Set<Address> addresses = map.members().stream().map(Member::address).collect(Collectors.toSet());
-        return Poll.<Address, Copies>of(addresses, address -> host.transport().call(address, RPC, request, deadline))
+        Map<Address, Copies> answers = Poll.<Address, Copies>of(
+                        running, address -> host.transport().call(address, RPC, request, deadline))
                 .await(_ -> false, deadline);
+        running.removeAll(answers.keySet());
+        if (!running.isEmpty()) {
+            throw new NotApplied("the nodes at " + running
+                    + " have not said what copies they have. Trust any that waits for its witnesses, and ask again");
+        }
+        return answers;
+    }
+
+    private boolean answers(Address address, Deadline deadline) throws CallFailed {
+        try {
+            host.transport().call(address, RPC, Revive.getDefaultInstance(), deadline);
+        } catch (CallFailed.Refused _) {
+            // It is there to refuse.
+        }
+        return true;
+    }
+
+    private static Stream<Member> storageOf(ClusterMap map) {
+        return map.members().stream().filter(member -> member.role() == Role.STORAGE);
     }
 
     /**
@@ -219,6 +264,10 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
             var folder = ReplicaFolder.in(retired, group);
             copies.add(new Copy(folder, endOf(folder)));
         }
+        // A newcomer may have been sent more than was in the voters' backups. It comes last, so that it loses a tie.
+        replicas.get(group)
+                .filter(replica -> !replica.isDamaged())
+                .ifPresent(replica -> copies.add(new Copy(replica.folder(), replica.raft().end())));
         return copies.stream().filter(copy -> copy.end().index() >= 0).max(Comparator.comparing(Copy::end, BY_AGE));
     }
 

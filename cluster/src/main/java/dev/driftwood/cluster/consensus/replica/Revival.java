@@ -98,7 +98,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             if (search.newest().isEmpty() && knowsEveryShard) {
                 if (!search.awaited().isEmpty()) {
                     throw new NotApplied(
-                            search.awaited() + " may have newer copies. Ask again when they answer, or are lost");
+                            search.awaited() + " may have newer copies. Ask again when they answer or are lost, or name them too");
                 }
                 return answers;
             }
