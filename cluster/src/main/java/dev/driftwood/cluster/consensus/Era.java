@@ -11,8 +11,8 @@ import java.time.InstantSource;
  *
  * <p>Why no era is used twice. A revival takes a later one than any that its survivor knows of, whatever the clock says. But
  * every disk that knew of an earlier revival may be gone, so counting is not enough. An era is therefore numbered by the tick of
- * the clock at which it began, and a revival waits for a new tick. To share an era, two revivals must both know nothing of each
- * other and have wrong clocks.
+ * the clock at which it began, and a revival waits for a new tick. To share an era, two revivals must know nothing of each
+ * other, and one must have a wrong clock.
  *
  * <p>A log that outgrows its range runs on into the next era, which is like a revival that loses nothing.
  */
@@ -29,6 +29,15 @@ public record Era(int number) {
 
     /** Stands in for the ticks that have passed, if the clock cannot say. It leaves room for whatever an era may have numbered. */
     private static final int TICKS_WITHOUT_A_CLOCK = 100_000;
+
+    /** No key gets this many versions in one tick, and all eras fit in the integers that JavaScript can hold. */
+    private static final long VERSIONS_PER_TICK = 10_000_000L;
+
+    /** A number for clients that rises with an index, and is small enough for them. */
+    public static long versionAt(long index) {
+        Era era = of(index);
+        return era.number * VERSIONS_PER_TICK + (index - era.firstIndex());
+    }
 
     public static Era of(long index) {
         return new Era(index < FIRST_REVIVED_INDEX ? 0 : (int) ((index - FIRST_REVIVED_INDEX) >> INDEX_BITS) + 1);

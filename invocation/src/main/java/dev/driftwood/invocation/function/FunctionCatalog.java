@@ -2,6 +2,7 @@ package dev.driftwood.invocation.function;
 
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.invocation.wire.FunctionRecord;
 import dev.driftwood.invocation.wire.ModuleRecord;
 import dev.driftwood.store.catalog.Catalog;
@@ -35,7 +36,7 @@ final class FunctionCatalog {
 
     /** A number that is higher than every earlier one, for any function. */
     static long nextVersion(Transaction transaction) {
-        return transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance());
+        return Era.versionAt(transaction.put(COUNTERS, "function-versions", Empty.getDefaultInstance()));
     }
 
     /**

@@ -37,9 +37,6 @@ final class KeyChange {
     /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
     private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
 
-    /** No key gets this many versions in one tick of an era's clock, and all eras fit in the integers that JavaScript can hold. */
-    private static final long VERSIONS_PER_TICK = 10_000_000L;
-
     private final Table table;
     private final Era era;
     private final ShardState.Builder state;
@@ -158,7 +155,7 @@ final class KeyChange {
     }
 
     static long firstNumberIn(Era era) {
-        return era.number() * VERSIONS_PER_TICK + 1;
+        return Era.versionAt(era.firstIndex()) + 1;
     }
 
     private boolean join(Version last, Content content) {
