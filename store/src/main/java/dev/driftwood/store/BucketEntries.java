@@ -55,7 +55,7 @@ record BucketEntries(Catalog catalog) implements BucketIds {
                 .build();
     }
 
-    /** A bucket goes by what was known of its name when it was made, so that no later deletion of another hides its objects. */
+    /** A bucket goes by what was known of its name when it was made, which lasts even if the segment drops its note. */
     static SegmentRevision revisionFor(String bucket, Snapshot snapshot) {
         return snapshot.revisionFor(BUCKETS, bucket).toBuilder()
                 .setNameFreedInEra(liveIn(snapshot, bucket)

@@ -24,6 +24,7 @@ import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
 import dev.driftwood.store.shard.ObjectMachine;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -352,10 +353,10 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
-    void aLostBucketsObjectsAreHiddenByNoDeletionOfAnotherOnceItHasBeenMadeAgain() {
+    void aLostBucketsObjectsAreHiddenByNoDeletionOfAnother() {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);
-        noteDeletionsBeside(log.bucket(), 100);
+        noteDeletionsBeside(log.bucket(), 1000);
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
         noteDeletionsBeside(log.bucket(), 1000);
         rig.log.leaveAReplicaOfTheShardBehind().run();
@@ -364,18 +365,31 @@ class BucketsTest extends StoreScenario {
     }
 
     @Test
+    void aDeletedObjectStaysHiddenWhileTheCatalogHasRoomToRememberItsBucket() {
+        assertADeletedObjectStaysHiddenAfter(127);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "After two revivals, a deleted object can show in a much later bucket of that name",
+            with = "the deleted object")
     void aDeletedObjectStaysHiddenWhenTheCatalogHasNoRoomToRememberItsBucket() {
+        assertADeletedObjectStaysHiddenAfter(1000);
+    }
+
+    private void assertADeletedObjectStaysHiddenAfter(int deletionsBeforeItsNameIsUsedAgain) {
         var log = ObjectName.of("accounts", "log");
         writeToABucketWhoseCreationIsLost(log);
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
         Runnable revival = rig.log.leaveAReplicaOfTheShardBehind();
         b.store().write(new Mutation.Delete(log, Condition.ALWAYS), deadline());
         assertThat(b.store().deleteBucket(log.bucket(), deadline())).isEqualTo(BucketRemoval.REMOVED);
-        noteDeletionsBeside(log.bucket(), 1000);
+        noteDeletionsBeside(log.bucket(), deletionsBeforeItsNameIsUsedAgain);
         assertThat(b.store().createBucket(log.bucket(), deadline())).isTrue();
+        noteDeletionsBeside(log.bucket(), 1000);
         revival.run();
 
-        assertThat(c.store().open(log, deadline())).isEmpty();
+        assertThat(c.store().open(log, deadline())).as("the deleted object").isEmpty();
     }
 
     @Test

@@ -48,11 +48,11 @@ public final class Snapshot {
         return revisionOf(segment(Segment.numberFor(section.keyOf(name))));
     }
 
-    /** The era of the last deletion that was noted for this name, or 0. It errs on the late side once notes have been dropped. */
+    /** The era of the last deletion that was noted for this name, or 0 if there is no such note any more. */
     public int eraOfLastDeletion(Section<?> section, String name) {
         String key = section.keyOf(name);
         CatalogEntries entries = segment(Segment.numberFor(key)).entries();
-        return entries.getDeletedInEraOrDefault(KeyHash.of(key).value(), entries.getOthersDeletedInEra());
+        return entries.getDeletedInEraOrDefault(KeyHash.of(key).value(), 0);
     }
 
     /** The state of every segment. */

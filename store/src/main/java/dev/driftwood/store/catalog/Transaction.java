@@ -11,6 +11,7 @@ import dev.driftwood.store.wire.CatalogInstall;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class Transaction {
         return exists;
     }
 
-    /** Has the segment remember, after the entry has gone, that this name was deleted since the last revival. It never lacks room. */
+    /** Has the segment remember, after the entry has gone, that this name was deleted since the last revival. An older note makes room. */
     public void noteDeletion(Section<?> section, String name) {
         int era = Era.of(leastNewRevision).number();
         if (era == 0) {
@@ -114,10 +115,11 @@ public final class Transaction {
         }
         String key = section.keyOf(name);
         CatalogEntries.Builder segment = edit(key);
-        segment.putDeletedInEra(KeyHash.of(key).value(), era);
-        if (segment.getDeletedInEraCount() > MAX_DELETIONS_NOTED) {
-            segment.clearDeletedInEra().setOthersDeletedInEra(era);
+        long hash = KeyHash.of(key).value();
+        if (!segment.containsDeletedInEra(hash) && segment.getDeletedInEraCount() >= MAX_DELETIONS_NOTED) {
+            segment.removeDeletedInEra(Collections.min(segment.getDeletedInEraMap().entrySet(), Map.Entry.comparingByValue()).getKey());
         }
+        segment.putDeletedInEra(hash, era);
     }
 
     /** See {@link Snapshot#eraOfLastDeletion}. */

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p><b>If the catalog has lost the writer's state,</b> the object passes to the next bucket of that name, and is gone once that has been
  * deleted. So the catalog notes the era of each deletion, and whatever is from an earlier one is hidden. It has room for only so many
- * notes, and then errs towards hiding, so such an object is not collected.
+ * notes. Once it has dropped one, it would rather show a deleted object than hide a saved one.
  */
 public final class Orphans {
     private Orphans() {}
