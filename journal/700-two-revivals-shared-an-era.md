@@ -26,4 +26,14 @@ Two other ways were considered. A random era, or one made from the survivor's na
 A revival takes up to 2 s more. Versions jump to about 5 times 10^14, which JavaScript still holds exactly. An era has 2^34 indices and not 2^48, and a log that outgrows them runs on into the next.
 The layouts of a revived log's indices and of an invocation's series have changed.
 
-If a revival knows nothing of an earlier one, and its clock is also behind that one's, its era is the lower, or by chance the same. From 2055 the clock is not believed.
+From 2055 the clock is not believed.
+
+## What is still open
+
+If a revival knows nothing of an earlier one, and its clock is also behind that one's, its era is the lower. If both clocks are plainly wrong, it is the same. No rule can give it a later one: its disk, its map and its clock
+are just as they would be if the earlier revival had taken any other era, or had never been. `EraTest.aRevivalThatKnowsNothingOfAnEarlierOneBeginsALaterEraEvenIfItsClockIsBehind` is expected to fail.
+
+## What was tried against it
+
+A second reader followed the larger numbers through the code, and found [functions' versions too large for JavaScript](900-function-versions-were-not-exact-in-javascript.md). Objects' versions stay below 2^53 in JSON,
+in scripts, in ETags and in triggers' arguments, and the series has room for the most shards and splits. That was only read, as was a log that runs on into the next era.

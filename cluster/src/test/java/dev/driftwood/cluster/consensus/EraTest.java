@@ -3,9 +3,11 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,8 +17,7 @@ class EraTest {
     @ParameterizedTest
     @ValueSource(strings = {"1970", "2024", "2030", "2055", "2056", "9999"})
     void erasAndTheirIndicesRiseWhateverYearAStoppedClockShows(String year) throws NotApplied {
-        var clock = InstantSource.fixed(Instant.parse(year + "-09-01T00:00:01.999Z"));
-        Era present = Era.awaitNew(clock, Deadline.after(Duration.ofMinutes(1)));
+        Era present = eraIn(year);
         var era = new Era(0);
         for (int revival = 0; revival < REVIVALS; revival++) {
             Era next = era.next(present);
@@ -26,5 +27,21 @@ class EraTest {
             assertThat(Era.of(next.firstIndex() - 1).number()).isEqualTo(next.number() - 1);
             era = next;
         }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "With a wrong clock, a second revival can use versions again", with = "the second era")
+    void aRevivalThatKnowsNothingOfAnEarlierOneBeginsALaterEraEvenIfItsClockIsBehind() throws NotApplied {
+        var known = new Era(0);
+        Era first = known.next(eraIn("2030"));
+
+        Era second = known.next(eraIn("2029"));
+
+        assertThat(second.number()).as("the second era").isGreaterThan(first.number());
+    }
+
+    private static Era eraIn(String year) throws NotApplied {
+        var clock = InstantSource.fixed(Instant.parse(year + "-09-01T00:00:01.999Z"));
+        return Era.awaitNew(clock, Deadline.after(Duration.ofMinutes(1)));
     }
 }
