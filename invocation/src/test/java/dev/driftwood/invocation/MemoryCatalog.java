@@ -2,8 +2,8 @@ package dev.driftwood.invocation;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
-import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;

@@ -11,22 +11,22 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.wire.Copies;
+import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
-import dev.driftwood.cluster.consensus.wire.Copies;
-import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
-import java.nio.file.Files;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,7 +151,12 @@ class RetiredCopiesTest {
         assertThat(revive()).containsExactly(SHARD);
 
         cluster.runUntil(() -> Stream.of(a, b, c).anyMatch(Node::leads));
-        assertThat(Stream.of(a, b, c).filter(Node::leads).findAny().orElseThrow().items()).containsOnly("first", "second");
+        assertThat(Stream.of(a, b, c)
+                        .filter(Node::leads)
+                        .findAny()
+                        .orElseThrow()
+                        .items())
+                .containsOnly("first", "second");
     }
 
     /** While the map's group is down, the map has no successor to wait for. Here it has given up on that one. */
@@ -254,7 +259,8 @@ class RetiredCopiesTest {
         cluster.runUntil(() -> node.localItems().containsAll(saved));
         node.stop();
         Path backup = OldDisksTest.copy(
-                node.shardFolder().getParent(), folder.resolve("backup-" + node.id().name()));
+                node.shardFolder().getParent(),
+                folder.resolve("backup-" + node.id().name()));
         node.start();
         cluster.settle();
         return backup;

@@ -10,8 +10,8 @@ import dev.driftwood.store.wire.CatalogEntry;
 import dev.driftwood.store.wire.CatalogInstall;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -117,7 +117,9 @@ public final class Transaction {
         CatalogEntries.Builder segment = edit(key);
         long hash = KeyHash.of(key).value();
         if (!segment.containsDeletedInEra(hash) && segment.getDeletedInEraCount() >= MAX_DELETIONS_NOTED) {
-            segment.removeDeletedInEra(Collections.min(segment.getDeletedInEraMap().entrySet(), Map.Entry.comparingByValue()).getKey());
+            segment.removeDeletedInEra(
+                    Collections.min(segment.getDeletedInEraMap().entrySet(), Map.Entry.comparingByValue())
+                            .getKey());
         }
         segment.putDeletedInEra(hash, era);
     }

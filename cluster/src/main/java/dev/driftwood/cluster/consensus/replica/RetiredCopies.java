@@ -113,7 +113,8 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
             List<NodeId> silent = Stream.concat(
                             mayHaveCarriedOn(group, map, gone)
                                     .filter(node -> answers.values().stream()
-                                            .noneMatch(answer -> answer.getNode().equals(node.toString()))),
+                                            .noneMatch(
+                                                    answer -> answer.getNode().equals(node.toString()))),
                             // The map may be too old to know where the group has moved.
                             storageOf(map)
                                     .filter(member -> !member.lost() && !answers.containsKey(member.address()))
@@ -142,7 +143,8 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
                 return false;
             }
             Copy copy = find(group).orElseThrow(() -> new NotApplied("there is no retired copy of " + group));
-            Optional<LocalReplica> own = replicas.get(group).filter(replica -> replica.folder().equals(copy.folder()));
+            Optional<LocalReplica> own =
+                    replicas.get(group).filter(replica -> replica.folder().equals(copy.folder()));
             if (own.isPresent()) {
                 replicas.revive(own.get(), present, deadline);
             } else {
@@ -267,7 +269,8 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
         // A newcomer may have been sent more than was in the voters' backups. It comes last, so that it loses a tie.
         replicas.get(group)
                 .filter(replica -> !replica.isDamaged())
-                .ifPresent(replica -> copies.add(new Copy(replica.folder(), replica.raft().end())));
+                .ifPresent(replica ->
+                        copies.add(new Copy(replica.folder(), replica.raft().end())));
         return copies.stream().filter(copy -> copy.end().index() >= 0).max(Comparator.comparing(Copy::end, BY_AGE));
     }
 

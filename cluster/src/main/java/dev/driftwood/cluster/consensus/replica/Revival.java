@@ -97,8 +97,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                     .allMatch(child -> map.group(GroupId.of(child)).isPresent());
             if (search.newest().isEmpty() && knowsEveryShard) {
                 if (!search.awaited().isEmpty()) {
-                    throw new NotApplied(
-                            search.awaited() + " may have newer copies. Ask again when they answer or are lost, or name them too");
+                    throw new NotApplied(search.awaited()
+                            + " may have newer copies. Ask again when they answer or are lost, or name them too");
                 }
                 return answers;
             }
