@@ -259,7 +259,7 @@ class RetiredCopiesTest {
         cluster.runUntil(() -> node.localItems().containsAll(saved));
         node.stop();
         Path backup = OldDisksTest.copy(
-                node.shardFolder().getParent(),
+                node.shardFolder().resolveSibling(""),
                 folder.resolve("backup-" + node.id().name()));
         node.start();
         cluster.settle();
