@@ -19,8 +19,7 @@ public final class Results {
                                 .setEtag(etag);
                     case WriteResult.ConditionFailed(boolean keyExists) ->
                         wire.setKind(Kind.CONDITION_FAILED).setKeyExists(keyExists);
-                    case WriteResult.Rejected(Reason reason) ->
-                        wire.setKind(reason == Reason.TOO_LARGE ? Kind.TOO_LARGE : Kind.NO_SUCH_BUCKET);
+                    case WriteResult.Rejected(Reason reason) -> wire.setKind(Kind.valueOf(reason.name()));
                     case WriteResult.Barred _ -> wire.setKind(Kind.BARRED);
                     case WriteResult.Forgotten _ -> wire.setKind(Kind.FORGOTTEN);
                 })
@@ -33,6 +32,7 @@ public final class Results {
             case CONDITION_FAILED -> new WriteResult.ConditionFailed(wire.getKeyExists());
             case NO_SUCH_BUCKET -> new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
             case TOO_LARGE -> new WriteResult.Rejected(Reason.TOO_LARGE);
+            case REPEATED -> new WriteResult.Rejected(Reason.REPEATED);
             case BARRED -> new WriteResult.Barred();
             case FORGOTTEN -> new WriteResult.Forgotten();
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unknown result: " + wire);
