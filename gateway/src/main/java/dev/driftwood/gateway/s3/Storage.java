@@ -81,7 +81,6 @@ record Storage(ObjectStore store, RequestAdmission admission) {
                 throw switch (reason) {
                     case NO_SUCH_BUCKET -> noSuchBucket(name.bucket());
                     case TOO_LARGE -> tooLarge();
-                    case REPEATED -> throw new IllegalStateException("a client's write has no alias");
                 };
             case WriteResult.Barred _ -> throw Staging.noSuchUpload();
             case WriteResult.Forgotten _ ->

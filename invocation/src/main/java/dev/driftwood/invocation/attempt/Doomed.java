@@ -72,10 +72,6 @@ final class Doomed extends Exception {
         return of("disk_full", String.valueOf(full.getMessage()), false);
     }
 
-    static Doomed repeated() {
-        return of("outcome_lost", "an earlier send of this id wrote, and a revival has lost its record", false);
-    }
-
     static Doomed undelivered() {
         return of("rendition_undelivered", "the node that asked for the rendition did not take it", false);
     }

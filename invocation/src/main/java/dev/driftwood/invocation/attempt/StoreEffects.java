@@ -322,11 +322,10 @@ public final class StoreEffects {
         }
     }
 
-    private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws Doomed, Superseded {
+    private static Answer answerTo(Effect.Mutation effect, WriteResult result) throws Superseded {
         return switch (result) {
             case WriteResult.Written written -> new Answer.Written(written.version(), written.size());
             case WriteResult.ConditionFailed _ -> new Answer.ConditionFailed();
-            case WriteResult.Rejected(var reason) when reason == WriteResult.Reason.REPEATED -> throw Doomed.repeated();
             case WriteResult.Rejected(var reason) ->
                 new Answer.Rejected("cannot write " + effect.key() + ": " + reason.message());
             case WriteResult.Barred _, WriteResult.Forgotten _ -> throw new Superseded("its home has settled it");

@@ -45,11 +45,6 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
                 .build();
     }
 
-    public WriteId write(int step, String id) {
-        return new WriteId(
-                series, sequence, step, KeyHash.of(id).value(), (int) (series >> (SPLITS_BITS + SHARD_BITS)));
-    }
-
     public WriteId write(int step) {
         return new WriteId(series, sequence, step);
     }

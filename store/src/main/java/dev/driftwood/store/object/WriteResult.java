@@ -24,7 +24,6 @@ public sealed interface WriteResult {
 
     enum Reason {
         NO_SUCH_BUCKET("the bucket does not exist"),
-        REPEATED("this id wrote to that shard before its home was revived"),
         TOO_LARGE("the object would be larger than 5 GiB");
 
         private final String message;

@@ -21,8 +21,6 @@ final class Ageing {
     /** A holder that is still cramped says so again. One that died must not keep values out of the log for ever. */
     private static final Duration CRAMPED_NOTICE_LIFE = Duration.ofMinutes(5);
 
-    static final Duration ALIAS_LIFE = Duration.ofDays(1);
-
     private final Table table;
     private final ShardState.Builder state;
     private final HashRange range;
@@ -50,7 +48,6 @@ final class Ageing {
         forgetRetiredTickets();
         forgetMultipartEnds();
         collectSince(now - tick.getKeepReplacedMillis());
-        forgetAliases(now - ALIAS_LIFE.toMillis());
         dropStrays();
         return rowsLeft == 0;
     }
@@ -81,15 +78,6 @@ final class Ageing {
         table.put(
                 Keys.expiry(state.getLastSerial()),
                 what.setNameBytes(name).setSince(state.getClock()).build().toByteString());
-    }
-
-    private void forgetAliases(long before) {
-        for (var row : table.scan(Keys.aliasSince(0, 0), Keys.aliasSince(Math.max(0, before), 0))) {
-            if (!drop(row.key())) {
-                return;
-            }
-            table.delete(Keys.alias(Keys.lastNumber(row.key())));
-        }
     }
 
     private void forgetRetiredTickets() {

@@ -71,8 +71,6 @@ public final class Commands {
                 .setSequence(id.sequence())
                 .setStep(id.step())
                 .setMark(mark)
-                .setAlias(id.alias())
-                .setEra(id.era())
                 .build();
     }
 

@@ -91,14 +91,6 @@ final class Keys {
         return numbered('b', segment);
     }
 
-    static ByteString alias(long alias) {
-        return numbered('i', alias);
-    }
-
-    static ByteString aliasSince(long clock, long alias) {
-        return numbered('j', clock, alias);
-    }
-
     static ByteString mark(long writer) {
         return numbered('m', writer);
     }

@@ -195,15 +195,7 @@ public final class ObjectMachine implements Machine {
         if (refusal.isPresent()) {
             return Applied.newBuilder().setRefusal(refusal.get());
         }
-        Numbered numbered = write.getNumbered();
-        long firstEra = numbered.getAlias() == 0 ? -1 : Rows.number(table, Keys.alias(numbered.getAlias()), -1);
-        WriteResult result = firstEra >= 0 && firstEra < numbered.getEra()
-                ? new WriteResult.Rejected(WriteResult.Reason.REPEATED)
-                : new KeyChange(table, state, write, Era.of(context.index())).apply();
-        if (numbered.getAlias() != 0 && firstEra < 0 && result instanceof WriteResult.Written) {
-            table.put(Keys.alias(numbered.getAlias()), Keys.number(numbered.getEra()));
-            table.put(Keys.aliasSince(state.getClock(), numbered.getAlias()), ByteString.EMPTY);
-        }
+        WriteResult result = new KeyChange(table, state, write, Era.of(context.index())).apply();
         if (write.hasCompletes() && result instanceof WriteResult.Written) {
             MultipartEnds.remember(table, write.getCompletes(), result);
         }

@@ -19,7 +19,8 @@ public final class Results {
                                 .setEtag(etag);
                     case WriteResult.ConditionFailed(boolean keyExists) ->
                         wire.setKind(Kind.CONDITION_FAILED).setKeyExists(keyExists);
-                    case WriteResult.Rejected(Reason reason) -> wire.setKind(Kind.valueOf(reason.name()));
+                    case WriteResult.Rejected(Reason reason) ->
+                        wire.setKind(reason == Reason.TOO_LARGE ? Kind.TOO_LARGE : Kind.NO_SUCH_BUCKET);
                     case WriteResult.Barred _ -> wire.setKind(Kind.BARRED);
                     case WriteResult.Forgotten _ -> wire.setKind(Kind.FORGOTTEN);
                 })
@@ -32,7 +33,6 @@ public final class Results {
             case CONDITION_FAILED -> new WriteResult.ConditionFailed(wire.getKeyExists());
             case NO_SUCH_BUCKET -> new WriteResult.Rejected(Reason.NO_SUCH_BUCKET);
             case TOO_LARGE -> new WriteResult.Rejected(Reason.TOO_LARGE);
-            case REPEATED -> new WriteResult.Rejected(Reason.REPEATED);
             case BARRED -> new WriteResult.Barred();
             case FORGOTTEN -> new WriteResult.Forgotten();
             case KIND_UNSPECIFIED, UNRECOGNIZED -> throw new IllegalStateException("unknown result: " + wire);
