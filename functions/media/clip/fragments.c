@@ -1,4 +1,4 @@
-//   moov  holds mvex, if fragments follow. Each of those is a moof, and then an mdat
+//   moov  holds mvex, if fragments follow. Each of those is a moof and an mdat, mostly in that order
 //   sidx  version (1) | flags (3) | track and unit (8) | a time | bytes to skip, as long as a time | zeros (2) | count (2) | entries
 //   entry a flag (1 bit) | the bytes of a fragment (31 bits) | 8 more bytes
 
@@ -54,7 +54,8 @@ static bool runs_into_zeros(container *file, int64_t at) {
   return memcmp(around, (uint8_t[sizeof around]){0}, sizeof around) == 0;
 }
 
-// Anything else may follow the last fragment.
+// Anything else may follow the last fragment. So may a whole moof, which may be empty or come after its data. But one that
+// zeros follow may have lost its list of packets to them.
 static bool has_part_of_a_fragment(container *file, int64_t at) {
   static const char NAMES[][4] = {{"styp"}, {"sidx"}, {"emsg"}, {"prft"}, {"moof"}, {"mdat"}};
   for (bool awaits_data = false;;) {
@@ -64,7 +65,7 @@ static bool has_part_of_a_fragment(container *file, int64_t at) {
     bool is_part = false;
     for (size_t i = 0; i < FF_ARRAY_ELEMS(NAMES); i++) is_part |= memcmp(header + 4, NAMES[i], 4) == 0;
     if (left < BOX_HEADER_BYTES && big16(header) == 0 && size > 0) return true;
-    if (!is_part) return awaits_data;
+    if (!is_part) return awaits_data && left > 0 && size == 0;
     if (size > left) return true;
     if (size < BOX_HEADER_BYTES) return false;
     awaits_data = memcmp(header + 4, "moof", 4) == 0;

@@ -13,6 +13,7 @@ typedef struct {
   GifFileType *file;
   GraphicsControlBlock control;  // Of the frame whose pixels come next.
   int frames, plays;
+  bool lacks_frame;  // Whether the file ends after a block that announces one.
 } gif;
 
 static int read_input(GifFileType *file, GifByteType *to, int count) {
@@ -52,15 +53,14 @@ static int read_extension(gif *self) {
   return kind;
 }
 
-// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file. If a frame is
-// announced and does not come, that matters only to a caller who `wants_all`.
-static bool next_frame(gif *self, bool wants_all) {
+// Reads up to the pixels of the next frame. Some encoders leave out the mark at the end of the file.
+static bool next_frame(gif *self) {
   self->control = (GraphicsControlBlock){.TransparentColor = NO_TRANSPARENT_COLOR};
-  for (bool awaits_frame = self->frames == 0; awaits_frame || self->source->position < self->source->size;) {
+  while (self->frames == 0 || self->source->position < self->source->size) {
     GifRecordType record;
     check(self, DGifGetRecordType(self->file, &record));
+    self->lacks_frame = record == EXTENSION_RECORD_TYPE && (read_extension(self) == GRAPHICS_EXT_FUNC_CODE || self->lacks_frame);
     if (record == TERMINATE_RECORD_TYPE) break;
-    if (record == EXTENSION_RECORD_TYPE) awaits_frame |= read_extension(self) == GRAPHICS_EXT_FUNC_CODE && wants_all;
     if (record != IMAGE_DESC_RECORD_TYPE) continue;
     check(self, DGifGetImageHeader(self->file));
     self->frames++;
@@ -81,7 +81,7 @@ picture_header gif_probe(reader *source) {
   gif self = gif_open(source);
   picture_header header = {"gif", self.file->SWidth, self.file->SHeight, .frames = 0};
   const GifImageDesc *frame = &self.file->Image;
-  while (next_frame(&self, false)) {
+  while (next_frame(&self)) {
     // As in browsers, the canvas grows to hold the first frame, and later frames are cut to it.
     if (self.frames == 1) {
       header.width = larger(header.width, frame->Left + frame->Width);
@@ -94,7 +94,7 @@ picture_header gif_probe(reader *source) {
     do check(&self, DGifGetCodeNext(self.file, &block));
     while (block != NULL);
   }
-  header.frames = self.frames;
+  header.frames = self.frames + self.lacks_frame;
   header.plays = self.plays;
   DGifCloseFile(self.file, NULL);
   return header;
@@ -150,7 +150,7 @@ void gif_load(reader *source, decoding *decoding) {
   size_t bytes = (size_t)header.width * header.height * RGBA;
   picture canvas = {header.width, header.height, RGBA, dw_alloc(bytes)};
   gif self = gif_open(source);
-  for (bool wanted = true; wanted && next_frame(&self, true);) {
+  for (bool wanted = true; wanted && next_frame(&self);) {
     int disposal = self.control.DisposalMode;
     uint8_t *before = disposal == DISPOSE_PREVIOUS ? memcpy(allocate(bytes, 1), canvas.pixels, bytes) : NULL;
     draw_frame(&self, &canvas);
@@ -159,6 +159,7 @@ void gif_load(reader *source, decoding *decoding) {
     if (before != NULL) memcpy(canvas.pixels, before, bytes);
     free(before);
   }
+  if (self.lacks_frame) reader_fail_truncated(source);
   DGifCloseFile(self.file, NULL);
   picture_free(&canvas);
 }

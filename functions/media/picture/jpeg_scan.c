@@ -1,5 +1,6 @@
 #include "picture/jpeg_scan.h"
 
+#include <ctype.h>
 #include <jerror.h>
 
 enum { ESCAPE = 0xFF, RESTART_MARKERS = 8, TABLES_MARKER = 0xC4, SCAN_MARKER = 0xDA };
@@ -108,6 +109,17 @@ static bool rest_is_picture(jpeg_scan *self) {
   return false;
 }
 
+// Codes seldom look like this: one byte over and over, or text.
+static bool is_plain_filler(const uint8_t *bytes, size_t count) {
+  enum { LEAST_REPEATS = 2, LEAST_LETTERS = 4 };
+  bool repeats = count >= LEAST_REPEATS, is_text = count >= LEAST_LETTERS;
+  for (size_t i = 0; i < count; i++) {
+    repeats &= bytes[i] == bytes[0];
+    is_text &= isprint(bytes[i]) || isspace(bytes[i]);
+  }
+  return repeats || is_text;
+}
+
 // A few bytes are filler if they follow padding. Some encoders write out a whole word, whatever its last bits hold.
 static bool is_stray(jpeg_scan *self) {
   size_t left = bytes_left(self);
@@ -117,7 +129,8 @@ static bool is_stray(jpeg_scan *self) {
   // An encoder that leaves filler before every marker would sooner or later leave whole units by chance.
   bool is_habit = self->has_had_filler;
   self->has_had_filler = true;
-  return is_habit || (!self->has_needless_code && !rest_is_picture(self));
+  if (is_habit || (is_at_padding(self) && is_plain_filler(self->bytes + self->length - left, left))) return true;
+  return !self->has_needless_code && !rest_is_picture(self);
 }
 
 static void restart(jpeg_scan *self, int number) {

@@ -5,6 +5,7 @@
 
 // What a program that wrote a WAV file to a pipe leaves as its size. Some leave more.
 static const uint32_t UNKNOWN_WAV_SIZE = 0x7FFF0000;
+static const int64_t UNKNOWN_WIDE_SIZE = INT64_C(1) << 62;
 
 //   WAV    "RIFF", "RIFX" if big-endian, or "RF64" | size (4) | "WAVE" | chunks
 //   chunk  name (4) | size (4) | contents, padded to an even size
@@ -20,7 +21,8 @@ static bool is_cut_wav(container *file) {
   uint32_t (*number)(const uint8_t *) = header[3] == 'X' ? big32 : little32;
   bool is_wide = memcmp(header + WAV_HEADER_BYTES, "ds64", 4) == 0;
   int64_t size = is_wide ? little64(header + WIDE_SIZES_AT) : number(header + 4);
-  if ((!is_wide && size >= UNKNOWN_WAV_SIZE) || size <= file->stream.end - file->stream.start) return false;
+  bool is_unknown = (size >= UNKNOWN_WAV_SIZE && size <= UINT32_MAX) || size >= UNKNOWN_WIDE_SIZE;
+  if (is_unknown || size <= file->stream.end - file->stream.start) return false;
   for (int64_t i = 0, at = file->stream.start + WAV_HEADER_BYTES; i < MAX_CHUNKS && at < file->stream.end; i++) {
     container_peek(file, at, chunk, sizeof chunk);
     at += sizeof chunk;

@@ -251,7 +251,9 @@ static void go_to_start(sound *self) {
 static void open_decoder(sound *self) {
   container_select_decodable(&self->file, AVMEDIA_TYPE_AUDIO, find_decoder);
   self->edits = edit_list_read(&self->file);
-  if (self->edits.is_cut_up) container_ignore_edits(&self->file);
+  // FFmpeg skips to an edit by counting samples, and forgets that the first packet of Vorbis gives none.
+  bool is_miscounted = self->edits.count == 1 && self->file.track->codecpar->codec_id == AV_CODEC_ID_VORBIS && !self->file.has_fragments;
+  if (self->edits.is_cut_up || is_miscounted) container_ignore_edits(&self->file);
   self->decoder = container_new_decoder(&self->file, find_decoder);
   self->is_lossless = avcodec_descriptor_get(self->decoder->codec_id)->props & AV_CODEC_PROP_LOSSLESS;
   if (self->decoder->codec_id == AV_CODEC_ID_FLAC) self->decoder->err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;

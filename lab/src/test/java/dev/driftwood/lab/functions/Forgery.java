@@ -120,6 +120,22 @@ final class Forgery {
         return insert(mp4, list + 28, added);
     }
 
+    /** Puts the data of each fragment before its list of packets, whose offsets must count from the list's own start. */
+    static byte[] mp4WithDataFirst(byte[] mp4) {
+        String text = new String(mp4, ISO_8859_1);
+        var file = ByteBuffer.wrap(mp4);
+        var swapped = ByteBuffer.wrap(mp4.clone());
+        for (int list = text.indexOf("moof") - 4, end; list < mp4.length; list = end) {
+            int data = list + file.getInt(list);
+            end = data + file.getInt(data);
+            for (int run = list; (run = text.indexOf("trun", run + 1, data)) >= 0; ) {
+                file.putInt(run + 12, file.getInt(run + 12) - (end - list));
+            }
+            swapped.position(list).put(mp4, data, end - data).put(mp4, list, data - list);
+        }
+        return swapped.array();
+    }
+
     /** An empty ID3v2 tag with this much room, as cover art would need. */
     static byte[] afterId3v2(byte[] stream, int bytes) {
         var tag = ByteBuffer.allocate(10 + bytes).put(ascii("ID3\3\0\0"));
@@ -186,7 +202,7 @@ final class Forgery {
         return ByteBuffer.wrap(file).put((int) (file.length * from), noise).array();
     }
 
-    private static byte[] insert(byte[] file, int at, byte[] added) {
+    static byte[] insert(byte[] file, int at, byte[] added) {
         var joined = ByteBuffer.allocate(file.length + added.length);
         return joined.put(file, 0, at)
                 .put(added)

@@ -61,6 +61,27 @@ class InterruptedClipsTest {
     }
 
     @Test
+    void aClipThatEndsBetweenAListOfPacketsAndTheirDataFails() {
+        int at = new String(bench.read("fragments.mp4"), ISO_8859_1).indexOf("mdat", thirdFragmentOf("fragments.mp4"));
+        for (int offset : List.of(-4, -1, 2)) {
+            bench.derive("fragments.mp4", "cut", file -> Arrays.copyOf(file, at + offset));
+            assertIsRefused("cut");
+        }
+    }
+
+    @Test
+    void aWholeClipMayEndInAListOfPackets() {
+        bench.ffmpeg(CLIP + "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer usual.mp4");
+        bench.derive("usual.mp4", "swapped", Forgery::mp4WithDataFirst);
+        bench.shell("(cat usual.mp4; printf '\\0\\0\\0\\030moof\\0\\0\\0\\020mfhd\\0\\0\\0\\0\\0\\0\\0\\010') >empty");
+        for (String clip : List.of("swapped", "empty")) {
+            assertThat(transcode(clip).printed()).isEqualTo(transcode("usual.mp4").printed());
+            assertThat(preview(clip, "'at_ms': 2990").printed())
+                    .isEqualTo(preview("usual.mp4", "'at_ms': 2990").printed());
+        }
+    }
+
+    @Test
     void aClipMayEndBetweenTwoFragmentsUnlessItListsMore() {
         bench.derive("fragments.mp4", "shorter", file -> Arrays.copyOf(file, thirdFragmentOf("fragments.mp4")));
         assertThat(transcode("shorter").result().path("length_ms").asInt()).isBetween(800, 1100);

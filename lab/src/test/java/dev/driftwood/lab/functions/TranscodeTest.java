@@ -8,6 +8,7 @@ import dev.driftwood.continuation.Outcome;
 import dev.driftwood.lab.media.synthesis.Recordings;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -318,6 +319,25 @@ class TranscodeTest {
             assertSoundsLike("out.mp3", "whole.m4a", 2000, 1000);
             attempt("edited", "'start_ms': 1000").assertFailedWithoutWriting("bad_arguments", "start_ms");
         }
+    }
+
+    @Test
+    void oneEditOfVorbisBeginsAtItsOwnSample() {
+        bench.ffmpeg("-i tune.wav -t 4 -c:a libvorbis whole.mp4");
+        for (int first : List.of(0, 25, 52)) {
+            bench.derive("whole.mp4", "edited", file -> Forgery.mp4Showing(file, first, 25));
+            assertThat(transcode("edited", "'output': 'b/out.mp3'")).isEqualTo(1000);
+            assertSoundsLike("out.mp3", "whole.mp4", 40 * first, 1000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0xFFFF_FFFFL, Long.MAX_VALUE})
+    void anRf64FileMayLeaveItsSizesUnknown(long placeholder) {
+        bench.ffmpeg("-i tune.wav -t 1 -rf64 always whole.wav");
+        var file = ByteBuffer.wrap(bench.read("whole.wav")).order(ByteOrder.LITTLE_ENDIAN);
+        bench.write("streamed", file.putLong(20, placeholder).putLong(28, placeholder).array());
+        assertThat(transcode("streamed", "'output': 'b/out.mp3'")).isEqualTo(1000);
     }
 
     @Test

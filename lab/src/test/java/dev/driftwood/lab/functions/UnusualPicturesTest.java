@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,7 +126,7 @@ class UnusualPicturesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Filler that is not zeros gets an arithmetic JPEG refused", with = "extraneous bytes")
+    @ExpectedToFail(issue = "Some filler gets a JPEG refused", with = "extraneous bytes")
     void longFillerChangesNothingInAnArithmeticJpegOfNoise() {
         bench.shell("cjpeg -arithmetic noisy.ppm >whole; (head -c -2 whole; seq 2000; tail -c 2 whole) >filled");
         thumbnail("filled", "'max_side': 20").assertLooksLike(thumbnail("whole", "'max_side': 20"));
@@ -184,6 +186,39 @@ class UnusualPicturesTest {
             with = "garbled, and passed")
     void everyGarbledJpegThatDjpegReportsFails() {
         assertFailsWhereverDjpegReportsDamage("-progressive");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-rgb", "-grayscale -optimize"})
+    void aLittleTextOrOneByteOverAndOverIsAlwaysFiller(String options) {
+        var text = "Bytes that a camera has left, before the marker. ".repeat(2).getBytes(StandardCharsets.US_ASCII);
+        assertToleratesAsFiller(
+                options,
+                IntStream.rangeClosed(4, 64)
+                        .boxed()
+                        .flatMap(length -> Stream.of(
+                                Arrays.copyOf(text, length),
+                                "\u00AA".repeat(length - 2).getBytes(StandardCharsets.ISO_8859_1))));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some filler gets a JPEG refused", with = "extraneous bytes")
+    void aLittleNoiseIsAlwaysFiller() {
+        var random = new Random(1);
+        assertToleratesAsFiller("-rgb", Stream.generate(() -> {
+                    var noise = new byte[1 + random.nextInt(8)];
+                    random.nextBytes(noise);
+                    return noise;
+                })
+                .limit(300));
+    }
+
+    private static void assertToleratesAsFiller(String options, Stream<byte[]> fillers) {
+        bench.shell("convert -seed 1 -size 64x64 plasma: -depth 8 ppm:- | cjpeg -quality 30 " + options + " >whole");
+        fillers.forEach(filler -> {
+            bench.derive("whole", "filled", file -> Forgery.insert(file, file.length - 2, filler));
+            attempt("filled", "'max_side': 8").result();
+        });
     }
 
     /** Of the pictures with one byte changed, only those count that djpeg both warns of and shows differently. */
@@ -333,11 +368,12 @@ class UnusualPicturesTest {
         shown.assertLooksLike(onWhite("clear.png"));
     }
 
-    @Test
-    void anAnimationThatIsCutWhereAFrameIsAnnouncedFails() {
-        bench.shell("convert -delay 10 -size 8x8 xc:red xc:blue xc:lime three.gif");
-        int announced = new String(bench.read("three.gif"), StandardCharsets.ISO_8859_1).lastIndexOf("!\u00F9\4") + 8;
-        bench.derive("three.gif", "cut", file -> Arrays.copyOf(file, announced));
+    @ParameterizedTest
+    @ValueSource(strings = {"xc:red xc:blue xc:lime", "xc:red xc:blue"})
+    void anAnimationThatIsCutWhereAFrameIsAnnouncedFails(String frames) {
+        bench.shell("convert -delay 10 -size 8x8 " + frames + " whole.gif");
+        int announced = new String(bench.read("whole.gif"), StandardCharsets.ISO_8859_1).lastIndexOf("!\u00F9\4") + 8;
+        bench.derive("whole.gif", "cut", file -> Arrays.copyOf(file, announced));
         attempt("cut", "'max_side': 8").result();
         bench.run("thumbnail", "'source': 'b/cut', 'output': 'b/out.webp', 'max_side': 8")
                 .assertFailedWithoutWriting("bad_media", "truncated");
