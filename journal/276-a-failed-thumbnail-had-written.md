@@ -28,4 +28,5 @@ Each rendition after the first costs as many commits as one more write. A call w
 A second reader read the checks before the first write, and found nothing. They were not run under faults.
 Another gave a node six second outputs that cannot be written: missing and invalid buckets, a NUL and too long a key. Each failed with no write.
 They also found the limit on effects, and [too long a key](720-too-long-a-key-was-a-trap.md). A third found [the limit on output](721-a-limit-on-output-failed-a-call-that-had-written.md).
-By reading, the limit on CPU time can still be reached in the few instructions between two writes.
+By reading, the limit on CPU time can still be reached in the few instructions between two writes, which [cannot be known beforehand](924-what-looked-like-bugs-in-media.md).
+A fourth read the count of effects, and found nothing.

@@ -35,8 +35,10 @@ calls extraneous, and it has no complaint. So that garbled file is, byte for byt
 ## Cost
 
 Noise may be whole units by chance. Up to 3% of JPEGs with 1 to 64 bytes of it before their end marker are now refused, and up to 6% with it before another marker. So are most arithmetic ones.
+That breaks the promise to tolerate filler, and is a known issue, which `fillerMayBeAWholeBlockByChance` shows. The same bytes may be a garbled picture, and we would rather give no answer than a wrong one.
 The standard allows none of these, and `djpeg` warns of them. A JPEG whose encoder both pads wrongly and leaves eight or more bytes that are not zeros is refused too. We found none.
 
 ## What was tried against it
 
 A second reader replaced the tail of 27 JPEGs by text, or cut out or repeated a piece, 243 times in all. Nine gave a changed picture, as they did before, when nine more did too.
+Another found that [text and repeated bytes were refused too](923-plain-filler-got-jpegs-refused.md), which they need not be.

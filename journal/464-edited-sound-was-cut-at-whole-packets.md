@@ -23,4 +23,4 @@ Each piece that does not follow closely on the last costs a seek, and in a lossy
 ## What was tried against it
 
 A second reader gave random lists with pauses to Opus, FLAC and AAC, and each had its exact length and samples. [A single piece did not](730-one-edit-showed-what-was-cut.md).
-A single piece of Vorbis, which is not at home in MP4, did not match its samples either. That was not looked into.
+Nor did [a single piece of Vorbis](921-one-edit-of-vorbis-began-late.md).

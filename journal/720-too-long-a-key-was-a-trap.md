@@ -19,3 +19,7 @@ The SDK's check, and the host's look at an argument, also require a key of at mo
 ## Cost
 
 A key of 1,025 bytes or a little more is now `bad_arguments` and not `rejected`.
+
+## What was tried against it
+
+A second reader read the checks and their test, which tries both sides of the limit, and found nothing.

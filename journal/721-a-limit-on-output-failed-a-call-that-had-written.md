@@ -20,3 +20,7 @@ They print and flush it before the first write. `append` cannot, since it prints
 ## Cost
 
 The result, of up to a kilobyte, travels with the function if it moves to write.
+
+## What was tried against it
+
+A second reader read the order of printing and writing in each function, and found nothing.

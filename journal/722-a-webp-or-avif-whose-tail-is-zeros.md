@@ -24,3 +24,8 @@ Zeros are valid codes. Neither libwebp nor dav1d minds bytes that are left over,
 
 One more small read for a WebP, and a second decoding if it ends in zeros. A flat WebP that ends in zeros of its own, and is also padded with zeros within its chunk, is now refused.
 We had to forge those. Of 1,548 real pictures one is newly refused, a fuzzed file with a hole of zeros.
+
+## What was tried against it
+
+A second reader tried 105 valid WebPs from `cwebp`, libvpx and `img2webp`, of which 36 ended in 16 zeros or more, and six from Chromium. They also tried AVIFs from three encoders, with zeros after their last unit or in one of padding.
+None was refused. The damaged WebPs that still pass [are valid files](924-what-looked-like-bugs-in-media.md).

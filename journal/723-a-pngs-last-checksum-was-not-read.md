@@ -19,3 +19,7 @@ We let it read that checksum, and nothing beyond. So a file that lacks its end m
 ## Cost
 
 One of 1,548 real pictures is newly refused. It is a test of Firefox whose checksum is wrong on purpose.
+
+## What was tried against it
+
+A second reader split the pixels of three PNGs into chunks near their end, added empty chunks and surplus data, and left out the checksum of zlib. None was refused.

@@ -19,3 +19,7 @@ It is given only the chunks that we use.
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader put nine kinds of chunk, empty or invalid, before and after the pixels. None was refused. EXIF after the pixels [is ignored](924-what-looked-like-bugs-in-media.md).

@@ -19,3 +19,7 @@ We read up to 1 MiB.
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader read the bounds of the EXIF reader, and found nothing.

@@ -10,7 +10,7 @@ Some encoders leave out the mark at the end, so any end between two blocks passe
 
 ## Fix
 
-An animation fails if it ends after such a block. A still of its first frame is right, and passes. So does a file with one whole frame, which is taken for a still.
+An animation fails if it ends after such a block. A still of its first frame is right, and passes. The frame that is announced counts among the `frames`.
 
 ## Test
 
@@ -19,3 +19,7 @@ An animation fails if it ends after such a block. A still of its first frame is 
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A file that was cut before its second frame was taken for a still, so an animation lost all its movement. A second reader made the announced frame count. The test now has that case, which failed before.

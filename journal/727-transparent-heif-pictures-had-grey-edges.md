@@ -19,3 +19,7 @@ Such a picture is turned to RGB first, as deep ones are, unless it shrinks three
 ## Cost
 
 Those pictures take more memory and time, which we did not measure.
+
+## What was tried against it
+
+A second reader tried 11 such AVIFs, with odd sizes, tiles, crops, rotation, 12 bits, a profile and HDR. Where alpha is smooth, each matched the old result to 44 dB or more.

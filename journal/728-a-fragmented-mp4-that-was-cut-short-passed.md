@@ -21,3 +21,7 @@ A clip without a `sidx` that ends exactly between two fragments is a whole, shor
 ## Cost
 
 A few small reads. A frame within 16 of the cut now fails, as it does in any other MP4.
+
+## What was tried against it
+
+A second reader tried 13 layouts of fragments from FFmpeg, with either track the longer, and Chromium's recordings. None was refused, but [a clip that ends in a `moof` was](920-a-clip-that-ends-in-a-list-of-packets-was-refused.md).

@@ -20,3 +20,7 @@ In those two cases we read on from the earlier keyframe, for as long as a nearer
 ## Cost
 
 In a fragmented MP4, and in Matroska's last group of frames, the frames between two keyframes are read. They are not decoded.
+
+## What was tried against it
+
+A second reader asked for keyframes of those layouts and of Chromium's recordings. Only two answers had changed, both to the nearer keyframe.

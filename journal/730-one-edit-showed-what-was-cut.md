@@ -23,3 +23,8 @@ The end of the only piece of a fragmented clip is still ignored, as in FFmpeg, s
 ## Cost
 
 An excerpt that reaches the end of an MP4 lacks the encoder's padding, which FFmpeg 5.1 plays. 27 of 680 real files became 1 to 85 ms shorter. Those named "half a second" now have 500 ms.
+
+## What was tried against it
+
+A second reader compared single edits with the sound from before it was encoded. AAC, Opus and MP3 began at their sample, and [Vorbis did not](921-one-edit-of-vorbis-began-late.md).
+Other programs [ignore the end of a fragmented clip's edit too](924-what-looked-like-bugs-in-media.md).

@@ -19,3 +19,7 @@ Those frames are hidden, and that sound is skipped. Up to 4,096 samples are an e
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader trimmed four codecs into fragments. A cut within 4,096 samples of the first packet is taken for a delay, as said above, so three began 7 to 20 ms early. Vorbis began 1 ms late.

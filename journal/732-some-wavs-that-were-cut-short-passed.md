@@ -19,3 +19,8 @@ We read the sizes of the file and of its sound ourselves. If both say that there
 ## Cost
 
 One of 680 real files is newly refused: the first 1,024 bytes of a WAV of 90 KB.
+
+## What was tried against it
+
+A second reader tried WAVs that were written to a pipe, and ten pairs of wrong sizes. [RF64 of unknown size was newly refused](922-an-rf64-of-unknown-size-was-refused.md).
+So is A-law whose sizes both claim a few bytes too many, as plain PCM was already. It is just like a file that lacks them.

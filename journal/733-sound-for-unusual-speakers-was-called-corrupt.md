@@ -19,3 +19,7 @@ Any other set is taken for a usual one of as many channels, in which all are hea
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader read the table of speakers and its bounds, and found nothing.

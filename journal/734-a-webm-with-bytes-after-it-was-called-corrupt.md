@@ -19,3 +19,7 @@ If the segment states its size, the demuxer sees no zeros or text that follow it
 ## Cost
 
 None that we saw.
+
+## What was tried against it
+
+A second reader read the bounds, and tried Chromium's recordings, which pass. One with bytes after it [is rightly refused](924-what-looked-like-bugs-in-media.md).

@@ -202,7 +202,7 @@ final class Forgery {
         return ByteBuffer.wrap(file).put((int) (file.length * from), noise).array();
     }
 
-    static byte[] insert(byte[] file, int at, byte[] added) {
+    private static byte[] insert(byte[] file, int at, byte[] added) {
         var joined = ByteBuffer.allocate(file.length + added.length);
         return joined.put(file, 0, at)
                 .put(added)
