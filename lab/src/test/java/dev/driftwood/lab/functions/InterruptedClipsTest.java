@@ -75,7 +75,8 @@ class InterruptedClipsTest {
         bench.derive("usual.mp4", "swapped", Forgery::mp4WithDataFirst);
         bench.shell("(cat usual.mp4; printf '\\0\\0\\0\\030moof\\0\\0\\0\\020mfhd\\0\\0\\0\\0\\0\\0\\0\\010') >empty");
         for (String clip : List.of("swapped", "empty")) {
-            assertThat(transcode(clip).printed()).isEqualTo(transcode("usual.mp4").printed());
+            assertThat(transcode(clip).printed())
+                    .isEqualTo(transcode("usual.mp4").printed());
             assertThat(preview(clip, "'at_ms': 2990").printed())
                     .isEqualTo(preview("usual.mp4", "'at_ms': 2990").printed());
         }

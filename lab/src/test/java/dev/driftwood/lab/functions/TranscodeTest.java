@@ -336,7 +336,9 @@ class TranscodeTest {
     void anRf64FileMayLeaveItsSizesUnknown(long placeholder) {
         bench.ffmpeg("-i tune.wav -t 1 -rf64 always whole.wav");
         var file = ByteBuffer.wrap(bench.read("whole.wav")).order(ByteOrder.LITTLE_ENDIAN);
-        bench.write("streamed", file.putLong(20, placeholder).putLong(28, placeholder).array());
+        bench.write(
+                "streamed",
+                file.putLong(20, placeholder).putLong(28, placeholder).array());
         assertThat(transcode("streamed", "'output': 'b/out.mp3'")).isEqualTo(1000);
     }
 
