@@ -62,7 +62,7 @@ public final class NativeEngine implements Engine {
 
     @Override
     public String name() {
-        return "native-10-" + Toolchain.PROCESSOR;
+        return "native-11-" + Toolchain.PROCESSOR;
     }
 
     /** Throws {@link UncheckedIOException} if this machine is at fault, and not the module. */
