@@ -10,6 +10,7 @@ import dev.driftwood.continuation.binary.ModuleDeclarations;
 import dev.driftwood.continuation.binary.Signature;
 import dev.driftwood.continuation.engine.Guest;
 import dev.driftwood.continuation.engine.Host;
+import dev.driftwood.continuation.engine.Trap.Cause;
 import dev.driftwood.continuation.job.ChildJvm;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.wire.NativeCode;
@@ -123,8 +124,8 @@ final class ModuleTranslator {
 
     /** What {@code binding.h} expects to be defined. */
     private String constants() {
-        String causes = IntStream.range(0, NativeGuest.CAUSES.size())
-                .mapToObj(i -> "DW_" + NativeGuest.CAUSES.get(i).name() + " = " + (i + 1))
+        String causes = IntStream.range(0, Cause.values().length)
+                .mapToObj(i -> "DW_" + Cause.values()[i].name() + " = " + (i + 1))
                 .collect(joining(", "));
         return "enum { " + causes + " };\n"
                 + "#define DW_LEAST_BYTES " + (long) module.initialPages() * Host.WASM_PAGE_BYTES + "\n"

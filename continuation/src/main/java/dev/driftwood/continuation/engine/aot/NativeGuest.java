@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NativeGuest implements Guest {
     /** The binding reports a trap by its place here, plus one. */
-    static final List<Cause> CAUSES = List.of(Cause.values());
+    private static final List<Cause> CAUSES = List.of(Cause.values());
 
     static final int MAX_FRAME_BYTES = 1 << 20;
 
