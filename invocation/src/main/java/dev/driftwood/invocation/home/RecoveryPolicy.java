@@ -140,7 +140,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
                     + invocation
                             .blocked()
                             .map(blocked -> "the shard of " + blocked.getName() + " was unavailable")
-                            .orElse("an object that it reads is unreachable, or the cluster is overloaded");
+                            .orElseGet(() -> likelyCauseOfDelay(attempts));
             return Optional.of(() -> giveUp(invocation, "timed_out", why));
         } else if (needsAttempt && attempts >= MAX_ATTEMPTS) {
             String why =
@@ -151,6 +151,14 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
             return Optional.of(() -> retry(invocation, excused));
         }
         return Optional.empty();
+    }
+
+    /** An attempt that can never get its memory just stops, and the time is over before the attempts are. */
+    private static String likelyCauseOfDelay(int attempts) {
+        return attempts > 1
+                ? attempts + " attempts stopped, because they needed more memory than their nodes have,"
+                        + " or because those failed or are overloaded"
+                : "an object that it reads is unreachable, or the cluster is overloaded";
     }
 
     /** One that has waited for a shard goes at the node's pace, unless it has written and its time is running out. */

@@ -103,6 +103,16 @@ class RetriesAfterAnOutageTest extends ReviewedHome {
     }
 
     @Test
+    void oneWhoseAttemptsAllVanishIsToldThatItMayNeedMoreMemory() throws Exception {
+        var _ = accept("id");
+
+        reviewFor(RecoveryPolicy.TIME_LIMIT.plusSeconds(1));
+
+        assertThat(homes.find("id").orElseThrow().getEnding().getFault().getMessage())
+                .contains("needed more memory");
+    }
+
+    @Test
     void aRebootExcusesOneAttemptHoweverOftenTheProcessIsKilledAfterIt() throws Exception {
         var _ = accept("id");
         for (int life = 0; life < 10; life++) {
