@@ -39,6 +39,12 @@ final class Inspection {
     private static final int MAX_GLOBALS = 10_000;
     private static final int MAX_PARAMETERS = 100;
 
+    /** A node parses types and imports before it knows what they cost, to fifty times their size. The shipped codecs have 2 KiB of types. */
+    private static final int MAX_TYPE_BYTES = 128 << 10;
+
+    /** Several times as many as there are functions to import. */
+    private static final int MAX_IMPORTS = 1_000;
+
     /** The limit that browsers have agreed on. */
     private static final int MAX_FUNCTION_BYTES = 7_654_321;
 
@@ -61,6 +67,9 @@ final class Inspection {
 
     /** Returns the module without the bodies of its functions. */
     static WasmModule checkDeclarations(BinaryModule module) throws InvalidModuleException {
+        require(
+                module.section(SectionId.TYPE).map(ByteString::size).orElse(0) <= MAX_TYPE_BYTES,
+                "its types take over " + (MAX_TYPE_BYTES >> 10) + " KiB");
         WasmModule declarations =
                 parse(() -> module.without(SectionId.CUSTOM).withEmptyBodies().bytes());
         checkImports(declarations);
@@ -114,6 +123,7 @@ final class Inspection {
     }
 
     private static void checkImports(WasmModule module) throws InvalidModuleException {
+        require(module.importSection().importCount() <= MAX_IMPORTS, "it has more than " + MAX_IMPORTS + " imports");
         for (Import wanted : module.importSection().stream().toList()) {
             HostFunction offered = Imports.find(nameOf(wanted)).orElse(null);
             if (offered == null || !(wanted instanceof FunctionImport function)) {

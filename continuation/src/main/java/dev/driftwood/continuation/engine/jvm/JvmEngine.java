@@ -119,7 +119,7 @@ public final class JvmEngine implements Engine {
         try {
             var fields = new MessageFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
             JvmCode code = JvmCode.parseFrom(fields.rest());
-            WasmModule skeleton = parseValidated(code.getSkeleton().toByteArray());
+            WasmModule skeleton = Skeleton.parse(code.getSkeleton());
             Constructor<? extends Machine> machine = new GuestClassLoader(
                             fields.map(JvmCode.CLASSES_FIELD_NUMBER), classSpace)
                     .loadClass(ClassCompiler.MAIN_CLASS)

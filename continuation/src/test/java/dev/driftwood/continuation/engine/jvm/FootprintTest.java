@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.engine.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
@@ -13,6 +14,7 @@ import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import dev.driftwood.continuation.local.LocalRunner;
 import dev.driftwood.continuation.memory.WrittenPages;
+import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.run.FunctionRuntime;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
@@ -57,6 +59,31 @@ class FootprintTest {
 
         assertThat(usedHeap() - before).isLessThan(function.footprintBytes() + NOISE_BYTES);
         function.unload();
+    }
+
+    /** Code is loaded to learn what it costs, and to run its start-up, before anybody pays for it. */
+    @Test
+    void manyFunctionsTakeLittleHeapBeforeTheyAreCalled() throws InvalidModuleException {
+        byte[] prepared = prepare("(func)".repeat(60_000), "");
+        long before = usedHeap();
+
+        LoadedFunction function = new FunctionRuntime().load(prepared);
+
+        assertThat(usedHeap() - before).isLessThan(NOISE_BYTES);
+        function.unload();
+    }
+
+    @Test
+    void typesAndImportsThatWouldFillTheHeapAreRefused() {
+        String wideType = "(type (func (param " + "i32 ".repeat(100) + ")))";
+        String oneImport = "(import \"wasi_snapshot_preview1\" \"sched_yield\" (func (result i32)))";
+
+        for (String fields : List.of(wideType.repeat(1_300), oneImport.repeat(1_001))) {
+            byte[] wasm = Guests.assemble("(module " + fields + " (func (export \"_start\")))");
+            assertThatExceptionOfType(InvalidModuleException.class)
+                    .isThrownBy(() -> Preparation.inThisProcess(wasm))
+                    .withMessageMatching("its types take over 128 KiB|it has more than 1000 imports");
+        }
     }
 
     @Test
