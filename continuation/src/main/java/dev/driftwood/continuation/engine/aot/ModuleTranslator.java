@@ -124,8 +124,9 @@ final class ModuleTranslator {
 
     /** What {@code binding.h} expects to be defined. */
     private String constants() {
-        String causes = IntStream.range(0, Cause.values().length)
-                .mapToObj(i -> "DW_" + Cause.values()[i].name() + " = " + (i + 1))
+        List<Cause> all = List.of(Cause.values());
+        String causes = IntStream.range(0, all.size())
+                .mapToObj(i -> "DW_" + all.get(i).name() + " = " + (i + 1))
                 .collect(joining(", "));
         return "enum { " + causes + " };\n"
                 + "#define DW_LEAST_BYTES " + (long) module.initialPages() * Host.WASM_PAGE_BYTES + "\n"
