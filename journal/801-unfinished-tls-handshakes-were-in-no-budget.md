@@ -21,3 +21,7 @@ event loop has let go of it, and with no room at all the newcomer is closed.
 ## Cost
 
 At 1 GiB, about 1.4 MB of hellos can wait at the client port, which is some 700 of 2 KB. Beyond that the oldest is closed. The peer port has room for 1 MiB. This memory is beside the budget for connections, and at most as large.
+
+## What was tried against it
+
+A second reader found that [a few long hellos closed honest handshakes](863-a-few-long-hellos-closed-honest-handshakes.md). The one that gives way is now chosen by bytes times age.

@@ -2,18 +2,19 @@ package dev.driftwood.cluster.tls;
 
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 
 /**
  * Bounds the memory that one port's TLS handshakes take. Thread-safe.
  *
  * <p>The JDK keeps all that it has parsed from a handshake until that ends, and the sender chooses how much that is. Once
- * half of the room is taken the oldest handshake is closed, so those who stall cannot crowd out those who finish. The other
- * half is for the handshakes that have been closed and are still in memory, because their event loops are busy.
+ * half of the room is taken, the handshake that has wasted the most is closed: its bytes, times the handshakes that have begun
+ * since. So neither those who stall nor a few who send much can crowd out those who finish. The other half is for the
+ * handshakes that have been closed and are still in memory, because their event loops are busy.
  */
 public final class UnfinishedHandshakes {
     /** The most that the JDK was seen to make of a byte, which it does for a list of OCSP responders. */
@@ -24,7 +25,11 @@ public final class UnfinishedHandshakes {
 
     private final long maxBytes;
     private final Map<ChannelHandlerContext, Integer> received = new HashMap<>();
-    private final SequencedSet<ChannelHandlerContext> open = new LinkedHashSet<>();
+
+    /** Those that are not being closed, each with the number of handshakes that began before it. */
+    private final Map<ChannelHandlerContext, Long> open = new HashMap<>();
+
+    private long begun;
     private long receivedBytes;
     private long openBytes;
 
@@ -34,26 +39,28 @@ public final class UnfinishedHandshakes {
 
     /** Whether the handshake may take in so many more bytes. They count until it has {@link #ended}. */
     boolean admit(ChannelHandlerContext handshake, int bytes) {
-        List<ChannelHandlerContext> oldest = new ArrayList<>();
+        List<ChannelHandlerContext> givingWay = new ArrayList<>();
         synchronized (this) {
             int before = received.getOrDefault(handshake, 0);
-            boolean isClosing = received.containsKey(handshake) && !open.contains(handshake);
+            boolean isClosing = received.containsKey(handshake) && !open.containsKey(handshake);
             if (isClosing || before + bytes > MAX_BYTES_OF_ONE || receivedBytes + bytes > maxBytes) {
                 return false;
             }
             received.put(handshake, before + bytes);
             receivedBytes += bytes;
-            open.add(handshake);
+            open.computeIfAbsent(handshake, _ -> begun++);
             openBytes += bytes;
             while (openBytes > maxBytes / 2) {
-                oldest.add(open.removeFirst());
-                openBytes -= received.getOrDefault(oldest.getLast(), 0);
+                ChannelHandlerContext worst = Collections.max(open.keySet(), Comparator.comparingLong(this::wasteOf));
+                open.remove(worst);
+                openBytes -= received.getOrDefault(worst, 0);
+                givingWay.add(worst);
             }
         }
-        for (ChannelHandlerContext stalled : oldest) {
+        for (ChannelHandlerContext stalled : givingWay) {
             var _ = stalled.close();
         }
-        return !oldest.contains(handshake);
+        return !givingWay.contains(handshake);
     }
 
     /** It has succeeded, or its connection has let go of it. */
@@ -61,7 +68,11 @@ public final class UnfinishedHandshakes {
         Integer bytes = received.remove(handshake);
         if (bytes != null) {
             receivedBytes -= bytes;
-            openBytes -= open.remove(handshake) ? bytes : 0;
+            openBytes -= open.remove(handshake) != null ? bytes : 0;
         }
+    }
+
+    private long wasteOf(ChannelHandlerContext handshake) {
+        return received.getOrDefault(handshake, 0) * (begun - open.getOrDefault(handshake, begun));
     }
 }

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.tls;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -93,6 +94,26 @@ class HostileTlsTest {
     @Test
     void peersLongHandshakesThatStallGiveWayToNewOnes() {
         assertStalledHandshakesGiveWay(() -> tls.forListener(ALLOCATOR), tls.forDialler(ALLOCATOR));
+    }
+
+    @Test
+    void aPeersHandshakeOutlastsHundredsOfLongOnesThatBeginAfterIt() {
+        var peer = new EmbeddedChannel(tls.forDialler(ALLOCATOR));
+        PeerSession listener = tls.forListener(ALLOCATOR);
+        var server = new EmbeddedChannel(listener);
+        server.writeInbound((Object) peer.readOutbound());
+
+        var stalled = new ArrayList<EmbeddedChannel>();
+        for (int i = 0; i < 300; i++) {
+            stalled.add(stall(tls.forListener(ALLOCATOR)));
+            // Their event loops let go of those that have been closed.
+            stalled.forEach(EmbeddedChannel::runPendingTasks);
+        }
+
+        assertThat(server.isOpen()).isTrue();
+        pass(server, peer);
+        exchange(peer, server);
+        assertThat(listener.handshakeFuture().isSuccess()).isTrue();
     }
 
     @Test
