@@ -26,6 +26,10 @@ final class ObjectFolder {
         try (var paths = Files.walk(root)) {
             for (Path path : paths.skip(1).sorted().toList()) {
                 String name = root.relativize(path).toString();
+                // Java puts this in place of any bytes that it cannot decode, so two files would be one object.
+                if (name.contains("\uFFFD")) {
+                    throw new LabException("the name of " + path + " is not text in this locale. Rename it to UTF-8");
+                }
                 if (Files.isRegularFile(path)) {
                     bytes += Files.size(path);
                     if (bytes > MAX_BYTES) {

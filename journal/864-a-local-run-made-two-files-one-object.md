@@ -1,0 +1,21 @@
+# 864. A local run made two files one object
+
+## How it showed
+
+`driftwood run --objects` accepted a folder with `müller` and `möller` in Latin-1. Both names decode to one, so the function would see only one of the files.
+
+## Cause
+
+Java decodes a file's name with U+FFFD in place of bytes that are not text in the locale.
+
+## Fix
+
+Such a folder is refused, with the file's name, as such an argument already is.
+
+## Test
+
+`ObjectFolderTest` failed without the fix.
+
+## Cost
+
+One such file keeps the whole folder from being used until it is renamed.
