@@ -16,22 +16,32 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Reads and writes the little JSON that the client needs. */
 final class JsonText {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().registerModule(new SimpleModule().addSerializer(Set.class, new SetWriter()));
 
+    private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
     private JsonText() {}
 
     /** Text is taken to be JSON already. */
     static String of(Object arguments) {
-        return arguments instanceof String text ? text : write(arguments);
+        return arguments instanceof String text ? withHalvesEscaped(text) : write(arguments);
     }
 
     /** Equal values give the same text in every process, since the cluster compares a resend's bytes. */
     static String write(Object value) {
-        return sorted(MAPPER.valueToTree(value)).toString();
+        return withHalvesEscaped(sorted(MAPPER.valueToTree(value)).toString());
+    }
+
+    /** UTF-8 cannot hold half of a surrogate pair. It would be sent as a question mark, and so name another object. */
+    private static String withHalvesEscaped(String json) {
+        return HALF_A_PAIR
+                .matcher(json)
+                .replaceAll(half -> "\\\\u" + Integer.toHexString(half.group().charAt(0)));
     }
 
     private static JsonNode sorted(JsonNode json) {

@@ -1,6 +1,7 @@
 package dev.driftwood.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,5 +26,20 @@ class JsonTextTest {
 
         assertThat(JsonText.of(Map.of("set", new HashSet<>(colliding)))).isEqualTo("{\"set\":[\"Aa\",\"BB\"]}");
         assertThat(JsonText.of(Map.of("set", new LinkedHashSet<>(colliding)))).isEqualTo("{\"set\":[\"BB\",\"Aa\"]}");
+    }
+
+    @Test
+    void halfOfASurrogatePairIsNotSentAsAQuestionMark() {
+        String escaped = "{\"output\":\"box/😀\\ud83d\"}";
+
+        assertThat(JsonText.of(Map.of("output", "box/😀\uD83D"))).isEqualTo(escaped);
+        assertThat(JsonText.of("{\"output\":\"box/😀\uD83D\"}")).isEqualTo(escaped);
+    }
+
+    @Test
+    void noUrlIsSignedForANameWithHalfOfASurrogatePair() {
+        var signer = new RenditionSigner("access", "secret");
+
+        assertThatIllegalArgumentException().isThrownBy(() -> signer.sign("thumbnail", "box/\uD83D", Map.of()));
     }
 }

@@ -62,6 +62,7 @@ public final class Json {
     }
 
     public static <T> T parse(byte[] body, Class<T> type) throws RequestFailure {
+        requireWholeCharacters(exactTree(body));
         try {
             return Optional.ofNullable(MAPPER.readerFor(type)
                             .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -69,6 +70,14 @@ public final class Json {
                     .orElseThrow(() -> ErrorCode.INVALID_ARGUMENT.because("The body must be a JSON object."));
         } catch (JsonProcessingException e) {
             throw ErrorCode.INVALID_ARGUMENT.because("The body does not fit: " + e.getOriginalMessage());
+        }
+    }
+
+    /** JSON can escape half of a surrogate pair. It would be stored as a question mark, which in a policy matches anything. */
+    public static void requireWholeCharacters(JsonNode value) throws RequestFailure {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(value.toString())) {
+            throw ErrorCode.INVALID_ARGUMENT.because(
+                    "A string has half of a surrogate pair, which is not Unicode text.");
         }
     }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.driftwood.gateway.api.Json;
 import dev.driftwood.gateway.auth.RenditionUrl;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -100,6 +101,7 @@ record RenditionOptions(SortedMap<String, JsonNode> values) {
         if (isDeeperThan(value, MAX_DEPTH)) {
             throw ErrorCode.INVALID_ARGUMENT.because("The option " + name + " may be nested " + MAX_DEPTH + " deep.");
         }
+        Json.requireWholeCharacters(MAPPER.createArrayNode().add(name).add(value));
         // A request keeps its options while it waits for the function, and a tree can take forty times as much as its
         // text.
         JsonNode kept = value.isContainerNode() ? new POJONode(new RawValue(value.toString())) : value;

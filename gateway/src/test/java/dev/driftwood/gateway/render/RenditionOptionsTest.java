@@ -47,6 +47,18 @@ class RenditionOptionsTest {
         assertThat(Target.parse("/?" + options.toQuery()).parameter("a")).contains(nested);
     }
 
+    @Test
+    void halfOfASurrogatePairIsRefusedAndNotTurnedIntoAQuestionMark() throws RequestFailure {
+        var arguments = JsonNodeFactory.instance.objectNode().put("logo", "box/\uD83D");
+
+        assertThatThrownBy(() -> RenditionOptions.of(arguments)).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> RenditionOptions.of(Target.parse("/?logo=[%22box/%5Cud83d%22]")))
+                .hasMessageContaining("surrogate");
+        assertThat(RenditionOptions.of(Target.parse("/?logo=%22%5Cud83d%5Cude00%22"))
+                        .argumentsFor(SOURCE))
+                .contains("😀");
+    }
+
     @Property
     void anyStringSurvivesSigning(
             @ForAll @StringLength(max = 6) @Chars({'1', '0', ',', '.', '-', '"', '[', ']', ' ', '+', '&', 'e', 'é'})
