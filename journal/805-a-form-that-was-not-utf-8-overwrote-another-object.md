@@ -19,3 +19,7 @@ A key, or a field that asks for something, gets 400 unless it is UTF-8. The page
 ## Cost
 
 A page in another encoding needs `accept-charset="UTF-8"` on its form, to upload names beyond ASCII.
+
+## What was tried against it
+
+A second reader found [two more ways](861-escaped-file-names-became-one-key.md) in which two files' names became one key.

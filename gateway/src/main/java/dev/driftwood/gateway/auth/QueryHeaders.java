@@ -1,8 +1,5 @@
 package dev.driftwood.gateway.auth;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
@@ -78,7 +75,7 @@ final class QueryHeaders {
     }
 
     private static void add(HttpHeaders headers, String name, String text) throws RequestFailure {
-        String value = new String(text.strip().getBytes(UTF_8), ISO_8859_1);
+        String value = Request.asHeaderValue(text);
         if (headers.contains(name) && !headers.getAll(name).equals(List.of(value))) {
             throw ErrorCode.INVALID_ARGUMENT.because(name + " is given twice, with different values.");
         }

@@ -1,5 +1,8 @@
 package dev.driftwood.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.driftwood.cluster.Borrower;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +29,11 @@ public record Request(
     /** A header's value; repeated headers are joined by commas. */
     public Optional<String> header(String name) {
         return headers.contains(name) ? Optional.of(String.join(",", headers.getAll(name))) : Optional.empty();
+    }
+
+    /** Text as a header holds it: one character for each byte of UTF-8. Only blanks of ASCII are cut from its ends. */
+    public static String asHeaderValue(String text) {
+        return new String(text.getBytes(UTF_8), ISO_8859_1).strip();
     }
 
     /** The W3C trace context, or empty. The tracing SDK ignores one that is malformed, so this only bounds its length. */

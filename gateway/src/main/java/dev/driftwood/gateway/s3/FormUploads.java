@@ -1,8 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.cluster.load.Flow;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
@@ -102,7 +99,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
             if (isInstruction(field.getKey())) {
                 UploadForm.requireText(field.getKey(), field.getValue());
             }
-            String value = new String(field.getValue().strip().getBytes(UTF_8), ISO_8859_1);
+            String value = Request.asHeaderValue(field.getValue());
             try {
                 headerFor(field.getKey()).ifPresent(header -> headers.add(header, value));
             } catch (IllegalArgumentException _) {

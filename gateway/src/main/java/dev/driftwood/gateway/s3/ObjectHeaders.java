@@ -1,8 +1,5 @@
 package dev.driftwood.gateway.s3;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.driftwood.gateway.auth.BodyDigest;
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -111,7 +108,7 @@ final class ObjectHeaders {
                 if (parameter.value().chars().anyMatch(c -> c < ' ' || c == 0x7f)) {
                     throw ErrorCode.INVALID_ARGUMENT.because(parameter.name() + " holds a control character.");
                 }
-                String bytes = new String(parameter.value().strip().getBytes(UTF_8), ISO_8859_1);
+                String bytes = Request.asHeaderValue(parameter.value());
                 response.with(parameter.name().substring(OVERRIDE_PREFIX.length()), bytes);
             }
         }

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
 
@@ -42,6 +44,11 @@ final class UploadForm {
 
     /** Stands for bytes that are not UTF-8. It is half of a surrogate pair, so no text that a page can send has it alone. */
     private static final String UNDECODABLE = String.valueOf(Character.MIN_LOW_SURROGATE);
+
+    /** RFC 8187. */
+    private static final Pattern ESCAPED_FILE_NAME = Pattern.compile("(?i);\\s*filename\\*\\s*=([^;]*)");
+
+    private static final Pattern BADLY_ESCAPED = Pattern.compile("[^ -~]|%(?!\\p{XDigit}{2})");
 
     private final InputStream body;
     private final MultipartInput parts;
@@ -147,10 +154,26 @@ final class UploadForm {
                 decode(parts.readHeaders().getBytes(ISO_8859_1)).lines().toList()) {
             String[] header = line.split(":", 2);
             if (header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition")) {
-                return parametersOf(header[1]);
+                Map<String, String> disposition = parametersOf(header[1]);
+                disposition.computeIfPresent("filename", (_, parsed) -> exactFileName(parsed, header[1]));
+                return disposition;
             }
         }
         return Map.of();
+    }
+
+    /**
+     * The parser decodes {@code filename*} leniently. And it leaves the backslash with which many libraries escape a quote,
+     * which would pass for the end of a folder's name.
+     */
+    private static String exactFileName(String parsed, String disposition) {
+        Matcher escaped = ESCAPED_FILE_NAME.matcher(disposition);
+        if (!escaped.find()) {
+            return parsed.replace("\\\"", "\"");
+        }
+        boolean isGarbled = parsed.contains("\uFFFD")
+                || BADLY_ESCAPED.matcher(escaped.group(1)).find();
+        return isGarbled ? UNDECODABLE : parsed;
     }
 
     /** A page may send its own fields in any encoding, and the name of a file that is stored under another. */
