@@ -21,3 +21,7 @@ handlers that charge a connection or stop reading from it. A renegotiation, and 
 ## Cost
 
 A client gets some dozens of key updates on one connection, and only a few renegotiations. It can then connect again.
+
+## What was tried against it
+
+A second reader traced, by reading, which records count and when a peer becomes trusted, and found no honest use that is cut off beyond that cost. `RollingRestartTest` passed.

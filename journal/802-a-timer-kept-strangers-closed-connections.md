@@ -19,3 +19,7 @@ The timer is cancelled when the handshake ends.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader read the change, and found nothing.

@@ -20,3 +20,7 @@ A budget counts what it has taken back until the borrower closes its lease, and 
 ## Cost
 
 A request can get 503 in the moment in which evicted connections are being closed.
+
+## What was tried against it
+
+A second reader followed each kind of lease that can be evicted to where it is closed, and found none that stays open. This was by reading only.

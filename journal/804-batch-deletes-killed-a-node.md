@@ -20,3 +20,7 @@ Three tests in `WaitingWritesTest` failed without the fix. The same batches now 
 ## Cost
 
 A node of 1 GiB works on about 30 full batches or aborts at once. Further ones wait for 1.5 s, and then get `SlowDown` with nothing done.
+
+## What was tried against it
+
+A second reader sent batches, aborts and uploads to a real cluster with shards down. [They kept the memory from requests for healthy shards](860-writes-to-a-dead-shard-took-all-buffers.md).

@@ -20,3 +20,7 @@ Strangers who open thousands of new connections every two seconds can still fill
 ## Cost
 
 On a node that is nearly full, visitors connect again for each request.
+
+## What was tried against it
+
+A second reader looked, by reading, for a way to keep a connection after its last answer. One that lingers becomes overdue and gives way.

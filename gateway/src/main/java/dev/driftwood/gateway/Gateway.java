@@ -81,7 +81,7 @@ public final class Gateway implements AutoCloseable {
         RequestAdmission objects =
                 admission(Budget.forClients("http_objects", 3 * quarter, 2 * quarter), node.admission(), meters);
         gauge("http_public", objects.budget()::bytesUsedByStrangers, meters);
-        var s3 = new S3Api(node.store(), authenticator, objects, clock);
+        var s3 = new S3Api(node.store(), node.functions().breaker()::mayAnswer, authenticator, objects, clock);
         var console = new Console(node.transport(), node.maps(), meters, node.functions(), node.readiness(), clock);
         List<Endpoint> endpoints = Stream.of(
                         new InvocationEndpoints(node.functions().invocations(), node.functions()::countRefusal)

@@ -282,6 +282,10 @@ public final class InvocationService implements AutoCloseable {
         placement.use(policy);
     }
 
+    public ShardCircuitBreaker breaker() {
+        return breaker;
+    }
+
     public InvocationStatistics statistics() {
         return statistics;
     }

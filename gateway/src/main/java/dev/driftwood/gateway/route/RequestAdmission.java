@@ -14,6 +14,12 @@ import java.time.Duration;
 public record RequestAdmission(Budget budget, AdmissionController controller) {
     private static final Duration MAX_WAIT = Duration.ofMillis(1500);
 
+    /** Its users together get at most half of the budget, and the strangers among them half of that. */
+    public RequestAdmission half(String name) {
+        long half = budget.capacityBytes() / 2;
+        return new RequestAdmission(budget.part(name, half, half / 2), controller);
+    }
+
     public void awaitTurn(Flow flow, ErrorCode refusal) throws RequestFailure {
         Duration cost =
                 flow.equals(Flow.OBJECT_WRITES) ? AdmissionController.COMMIT_COST : AdmissionController.LOOK_UP_COST;

@@ -56,7 +56,7 @@ final class Deletes {
     Response many(String bucket, Request request, Caller caller) throws IOException {
         long mostItems = request.length() < 0 ? MAX_BATCH : Math.min(MAX_BATCH, request.length() / SHORTEST_ITEM_BYTES);
         try (var _ = XmlRequest.admit(
-                storage.admission(), request, mostItems * ITEM_BYTES + bytesWhileDeleting(mostItems))) {
+                storage.acrossShards(), request, mostItems * ITEM_BYTES + bytesWhileDeleting(mostItems))) {
             XmlRequest batch = XmlRequest.read(request, BATCH);
             boolean quiet = Listings.isTrue("Quiet", batch.fields().getOrDefault("Quiet", "false"));
             Deadline deadline = Api.deadline();

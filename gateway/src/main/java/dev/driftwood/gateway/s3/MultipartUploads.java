@@ -103,6 +103,7 @@ final class MultipartUploads {
             return completed(name, etag, Storage.written(name, end));
         }
         requireAnnouncedSize(request, parts);
+        request.hold(Deletes.bytesWhileDeleting(parts.size()));
         var checksums = new MultipartChecksums(
                 request, named.stream().map(NamedPart::elements).toList(), parts);
         var completion = new PutRequest.Completion(Staging.parse(upload.id()), upload.bucketId(), etag);
@@ -113,8 +114,8 @@ final class MultipartUploads {
     }
 
     Response abort(ObjectName name, Request request, Caller caller) throws RequestFailure {
-        try (var _ =
-                storage.admission().admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
+        try (var _ = storage.acrossShards()
+                .admit(UploadListings.PARTS_BYTES + Deletes.bytesWhileDeleting(Staging.MAX_PARTS))) {
             staging.abort(name, uploadId(request), caller);
         }
         return Response.empty(204);
@@ -143,9 +144,7 @@ final class MultipartUploads {
                     .flatMap(part -> part.elements().values().stream())
                     .mapToLong(String::length)
                     .sum();
-            request.hold((long) PART_MEMORY_BYTES * parts.size()
-                    + Character.BYTES * characters
-                    + Deletes.bytesWhileDeleting(parts.size()));
+            request.hold((long) PART_MEMORY_BYTES * parts.size() + Character.BYTES * characters);
             return parts;
         }
     }

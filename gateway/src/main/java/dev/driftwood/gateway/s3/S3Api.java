@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.cluster.load.Flow;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.gateway.auth.Authenticator;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
@@ -14,6 +15,7 @@ import dev.driftwood.store.ObjectStore;
 import dev.driftwood.store.object.InvalidNameException;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.function.Predicate;
 
 /** Sends each S3 request to its operation, and words errors as S3 does. */
 public final class S3Api implements Api {
@@ -29,8 +31,14 @@ public final class S3Api implements Api {
     private final BucketPolicies policies;
     private final FormUploads forms;
 
-    public S3Api(ObjectStore store, Authenticator authenticator, RequestAdmission admission, InstantSource clock) {
-        var storage = new Storage(store, admission);
+    /** @param mayAnswer false while a key's shard is known to be down */
+    public S3Api(
+            ObjectStore store,
+            Predicate<KeyHash> mayAnswer,
+            Authenticator authenticator,
+            RequestAdmission admission,
+            InstantSource clock) {
+        var storage = new Storage(store, admission, mayAnswer);
         var staging = new Staging(store, clock);
         this.admission = admission;
         this.buckets = new Buckets(storage);

@@ -1,6 +1,7 @@
 package dev.driftwood.gateway.s3;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Exchange;
 import dev.driftwood.gateway.http.Request;
@@ -18,13 +19,31 @@ import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** The store as S3 operations use it: memory is admitted first, and whatever is not success becomes S3's error. */
-record Storage(ObjectStore store, RequestAdmission admission) {
+/**
+ * The store as S3 operations use it: memory is admitted first, and whatever is not success becomes S3's error. Requests that
+ * wait for a shard that is down must not keep that memory from those that do not need it.
+ *
+ * @param acrossShards a part of {@code admission}, for requests that hold memory while they wait for any number of shards
+ * @param mayAnswer false while a key's shard is known to be down. It never blocks
+ */
+record Storage(
+        ObjectStore store, RequestAdmission admission, RequestAdmission acrossShards, Predicate<KeyHash> mayAnswer) {
     static final long MAX_OBJECT_BYTES = 5L << 30;
+
+    /** A body of this size takes less memory than its connection does. */
+    private static final int SMALL_BODY_BYTES = 8 << 10;
+
+    private static final Duration OUTAGE_POLL = Duration.ofMillis(100);
+
+    Storage(ObjectStore store, RequestAdmission admission, Predicate<KeyHash> mayAnswer) {
+        this(store, admission, admission.half("http_across_shards"), mayAnswer);
+    }
 
     Bucket requireBucket(String bucket, Deadline deadline) throws RequestFailure {
         return store.bucket(bucket, deadline).orElseThrow(() -> noSuchBucket(bucket));
@@ -54,6 +73,9 @@ record Storage(ObjectStore store, RequestAdmission admission) {
         }
         requireAtMostOneObject(request.length());
         long buffered = request.length() < 0 ? Exchange.BODY_BUFFER_BYTES : request.length();
+        if (buffered > SMALL_BODY_BYTES) {
+            awaitShardOf(name);
+        }
         try (var _ = admission.admit(Math.min(buffered, Exchange.BODY_BUFFER_BYTES))) {
             var body = Channels.newChannel(request.body());
             return written(
@@ -66,9 +88,22 @@ record Storage(ObjectStore store, RequestAdmission admission) {
     WriteResult.Written join(PutRequest put, List<Slice> slices, UnaryOperator<ReadableByteChannel> check)
             throws IOException {
         requireAtMostOneObject(slices.stream().mapToLong(Slice::length).sum());
+        awaitShardOf(put.name());
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
                 var body = new SliceChannel(store, slices, Api.deadline())) {
             return written(put.name(), store.put(put, check.apply(body), Api.PATIENCE));
+        }
+    }
+
+    /** The store would wait as long, but with the write's buffers, and a node has those for only some dozens of writes. */
+    private void awaitShardOf(ObjectName name) throws RequestFailure {
+        KeyHash key = name.hash();
+        Deadline deadline = Api.deadline();
+        while (!mayAnswer.test(key)) {
+            if (!deadline.pause(OUTAGE_POLL)) {
+                throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                        "No majority of the object's shard answers. Nothing was written.");
+            }
         }
     }
 

@@ -31,7 +31,7 @@ final class UploadListings {
         int marker = Listings.count(query, "part-number-marker", 0, Staging.MAX_PARTS);
         Upload upload;
         List<ObjectVersion> found;
-        try (var _ = storage.admission().admit(PARTS_BYTES)) {
+        try (var _ = storage.acrossShards().admit(PARTS_BYTES)) {
             upload = staging.require(name, query.parameter("uploadId").orElseThrow(), caller);
             found = staging.parts(upload, marker).limit(limit + 1L).toList();
         }
@@ -62,7 +62,7 @@ final class UploadListings {
         }
         long bucketId = storage.requireBucket(bucket, Api.deadline()).id();
         List<Upload> found;
-        try (var _ = storage.admission().admit(UPLOADS_BYTES)) {
+        try (var _ = storage.acrossShards().admit(UPLOADS_BYTES)) {
             found = staging.uploads(afterId)
                     .filter(upload -> upload.target().bucket().equals(bucket) && upload.bucketId() == bucketId)
                     .filter(upload -> upload.target().key().startsWith(prefix) && upload.isVisibleTo(caller))

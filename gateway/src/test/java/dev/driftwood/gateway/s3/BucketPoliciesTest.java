@@ -2,6 +2,7 @@ package dev.driftwood.gateway.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -37,7 +38,7 @@ class BucketPoliciesTest {
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, _, _) -> catalog);
         var admission = new RequestAdmission(
                 new Budget("unused", 0), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
-        var policies = new BucketPolicies(new Storage(store, admission));
+        var policies = new BucketPolicies(new Storage(store, admission, _ -> true));
 
         // A busy machine may let the lease run out between the two calls.
         await().atMost(Duration.ofMinutes(1))
@@ -58,6 +59,16 @@ class BucketPoliciesTest {
 
         assertThat(PolicyDocument.parse("box", policy.getBytes(UTF_8)).getReadableList())
                 .containsExactly("*");
+    }
+
+    @Test
+    void halfOfASurrogatePairDoesNotBecomeAWildcard() {
+        String policy = """
+                {"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::box/\\ud83d*"}}
+                """;
+
+        assertThatThrownBy(() -> PolicyDocument.parse("box", policy.getBytes(UTF_8)))
+                .hasMessageContaining("surrogate");
     }
 
     private final class EmptyCatalog implements GroupCalls {

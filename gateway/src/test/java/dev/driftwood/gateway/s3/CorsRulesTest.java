@@ -32,7 +32,7 @@ class CorsRulesTest {
                 });
         var admission = new RequestAdmission(
                 new Budget("objects", 1 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
-        var rules = new CorsRules(new Storage(store, admission));
+        var rules = new CorsRules(new Storage(store, admission, _ -> true));
         var headers = new DefaultHttpHeaders()
                 .add("Origin", "https://example.com")
                 .add("Access-Control-Request-Method", "GET")

@@ -87,7 +87,7 @@ class DownloadsTest {
         new Random(size).nextBytes(content);
         var admission = new RequestAdmission(
                 new Budget("requests", 4 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
-        var downloads = new Downloads(new Storage(storeOf(content), admission));
+        var downloads = new Downloads(new Storage(storeOf(content), admission, _ -> true));
         try (var server = new HttpServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 Optional.empty(),

@@ -16,6 +16,7 @@ import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.PutRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
@@ -32,6 +33,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormUploadsTest {
     private static final Credentials OWNER = new Credentials("token", "owner", "secret");
@@ -40,15 +42,19 @@ class FormUploadsTest {
              ["starts-with", "$x-amz-meta-by", ""]]}
             """.getBytes(UTF_8));
 
+    private PutRequest lastPut;
+
     private final FormUploads forms = new FormUploads(
             new Storage(
                     (ObjectStore) Proxy.newProxyInstance(
-                            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, _) -> {
+                            getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                                lastPut = (PutRequest) arguments[0];
                                 throw new UnsupportedOperationException(method.getName());
                             }),
                     new RequestAdmission(
                             new Budget("objects", 1 << 20),
-                            new AdmissionController(1, () -> Duration.ZERO, System::nanoTime))),
+                            new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)),
+                    _ -> true),
             new Authenticator(
                     OWNER,
                     _ -> Optional.empty(),
@@ -93,6 +99,34 @@ class FormUploadsTest {
         Request form = form(key, fileName, "me", encoding);
 
         assertThatThrownBy(() -> forms.upload("box", form)).hasMessage("put");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8''m%FCller.jpg", "UTF-8''š.jpg", "UTF-8''a%ZZ.jpg"})
+    void anEscapedFileNameThatIsNotUtf8IsRefusedAndNotGarbled(String escaped) throws Exception {
+        Request form = form("${filename}", "a.jpg; filename*=" + escaped);
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("is not UTF-8");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "5\\" disk.jpg"                            | 5" disk.jpg
+            "C:\\photos\\cat.jpg"                       | cat.jpg
+            a.jpg; filename*=UTF-8''m%C3%BCller.jpg   | müller.jpg
+            a.jpg; filename*=ISO-8859-1''m%FCller.jpg | müller.jpg
+            """)
+    void aFileKeepsItsNameHoweverItIsEscaped(String sent, String name) throws Exception {
+        assertThat(new UploadForm(form("${filename}", sent)).fileName()).isEqualTo(name);
+    }
+
+    @Test
+    void metadataLosesOnlyTheBlanksThatAHeaderWouldLose() throws Exception {
+        Request form = form("one", "a", " \u3000me\u2003 ", UTF_8);
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessage("put");
+        assertThat(new String(lastPut.metadata().user().get("x-amz-meta-by").getBytes(ISO_8859_1), UTF_8))
+                .isEqualTo("\u3000me\u2003");
     }
 
     private static Request form(String key, String fileName) throws Exception {

@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,8 @@ import dev.driftwood.gateway.http.HttpLimits;
 import dev.driftwood.gateway.http.HttpServer;
 import dev.driftwood.gateway.http.RawClient;
 import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.RequestAdmission;
 import dev.driftwood.invocation.function.Grants;
 import dev.driftwood.store.ObjectStore;
@@ -21,7 +24,10 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -33,6 +39,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +49,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a request keeps on the heap while the store writes is charged, to its connection or to the budget for objects. */
 class WaitingWritesTest {
@@ -53,12 +63,14 @@ class WaitingWritesTest {
     private final Storage storage = new Storage(
             store(),
             new RequestAdmission(
-                    new Budget("objects", 64 * MIB),
-                    new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)));
+                    new Budget("objects", 64 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)),
+            _ -> shardAnswers());
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
     private volatile long chargedDuringDelete;
+    private volatile long chargedDuringOutage;
+    private final AtomicInteger asksUntilOutageEnds = new AtomicInteger();
 
     @BeforeEach
     void start() throws IOException {
@@ -121,6 +133,81 @@ class WaitingWritesTest {
         assertThat(chargedDuringDelete).isGreaterThan(LEAST_FOR_WAITING_DELETES);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteHoldsNoBuffersWhileItsShardIsKnownToBeDown(boolean isCopy) throws IOException {
+        asksUntilOutageEnds.set(2);
+        chargedDuringOutage = -1;
+
+        int status = isCopy
+                ? statusOf("PUT /box/clip HTTP/1.1\r\nx-amz-copy-source: box/source", "")
+                : statusOf("PUT /box/clip HTTP/1.1", "x".repeat(20_000));
+
+        assertThat(status).isEqualTo(200);
+        assertThat(chargedDuringOutage).isZero();
+        assertThat(asksUntilOutageEnds).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"batch", "abort", "parts", "uploads"})
+    void requestsThatWaitForManyShardsLeaveHalfOfTheMemoryToTheOthers(String kind) throws Exception {
+        int requests = 100;
+        var waitingOrRefused = new CountDownLatch(requests);
+        var outageEnds = new CountDownLatch(1);
+        InvocationHandler down = (_, method, _) -> {
+            // A batch or an abort has been admitted when it asks for its bucket, and a listing of uploads has not.
+            if (kind.equals("uploads") && method.getName().equals("bucket")) {
+                return Optional.of(new Bucket("box", 1, Instant.EPOCH));
+            }
+            waitingOrRefused.countDown();
+            outageEnds.await();
+            throw new StoreException.Unavailable("it is down", null);
+        };
+        var store = (ObjectStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, down);
+        var stuck = new Storage(store, storage.admission(), _ -> true);
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < requests; i++) {
+                var _ = threads.submit(() -> {
+                    try {
+                        return askAcrossShards(kind, stuck);
+                    } finally {
+                        waitingOrRefused.countDown();
+                    }
+                });
+            }
+            waitingOrRefused.await();
+            long used = storage.admission().budget().usedBytes();
+            outageEnds.countDown();
+
+            assertThat(used).isBetween(16L * MIB, 32L * MIB);
+        }
+    }
+
+    private static Response askAcrossShards(String kind, Storage storage) throws IOException {
+        var staging = new Staging(storage.store(), InstantSource.system());
+        byte[] body = ("<Delete>" + "<Object><Key>a</Key></Object>".repeat(1000) + "</Delete>").getBytes(UTF_8);
+        Target query = Target.parse("/box/clip?uploadId=" + "0".repeat(64));
+        var request = new Request(
+                "POST", query, new DefaultHttpHeaders(), body.length, new ByteArrayInputStream(body), () -> 0);
+        return switch (kind) {
+            case "batch" -> new Deletes(storage).many("box", request, WRITER);
+            case "abort" -> new MultipartUploads(storage, staging).abort(TARGET, request, WRITER);
+            case "parts" -> new UploadListings(storage, staging).parts(TARGET, query, WRITER);
+            default -> new UploadListings(storage, staging).uploads("box", query, WRITER);
+        };
+    }
+
+    private boolean shardAnswers() {
+        if (asksUntilOutageEnds.get() == 0) {
+            return true;
+        }
+        chargedDuringOutage = storage.admission().budget().usedBytes();
+        asksUntilOutageEnds.decrementAndGet();
+        return false;
+    }
+
     private int complete(int parts) throws IOException {
         String body = IntStream.rangeClosed(1, parts)
                 .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
@@ -142,7 +229,10 @@ class WaitingWritesTest {
         var uploads = new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
         exchange.send(
                 switch (request.method()) {
-                    case "PUT" -> new Writes(storage).copy(TARGET, request, Caller.NOBODY);
+                    case "PUT" ->
+                        request.length() > 0
+                                ? new Writes(storage).put(TARGET, request, Caller.NOBODY)
+                                : new Writes(storage).copy(TARGET, request, Caller.NOBODY);
                     case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
                     default ->
                         request.target().has("delete")
