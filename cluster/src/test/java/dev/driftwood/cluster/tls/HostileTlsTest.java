@@ -101,7 +101,7 @@ class HostileTlsTest {
         var peer = new EmbeddedChannel(tls.forDialler(ALLOCATOR));
         PeerSession listener = tls.forListener(ALLOCATOR);
         var server = new EmbeddedChannel(listener);
-        server.writeInbound((Object) peer.readOutbound());
+        pass(peer, server);
 
         var stalled = new ArrayList<EmbeddedChannel>();
         for (int i = 0; i < 300; i++) {
