@@ -42,13 +42,13 @@ class FormUploadsTest {
              ["starts-with", "$x-amz-meta-by", ""]]}
             """.getBytes(UTF_8));
 
-    private PutRequest lastPut;
+    private Map<String, String> storedMetadata = Map.of();
 
     private final FormUploads forms = new FormUploads(
             new Storage(
                     (ObjectStore) Proxy.newProxyInstance(
                             getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                                lastPut = (PutRequest) arguments[0];
+                                storedMetadata = ((PutRequest) arguments[0]).metadata().user();
                                 throw new UnsupportedOperationException(method.getName());
                             }),
                     new RequestAdmission(
@@ -125,7 +125,7 @@ class FormUploadsTest {
         Request form = form("one", "a", " \u3000me\u2003 ", UTF_8);
 
         assertThatThrownBy(() -> forms.upload("box", form)).hasMessage("put");
-        assertThat(new String(lastPut.metadata().user().get("x-amz-meta-by").getBytes(ISO_8859_1), UTF_8))
+        assertThat(new String(storedMetadata.getOrDefault("x-amz-meta-by", "").getBytes(ISO_8859_1), UTF_8))
                 .isEqualTo("\u3000me\u2003");
     }
 
