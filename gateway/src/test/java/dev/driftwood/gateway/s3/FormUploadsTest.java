@@ -48,7 +48,8 @@ class FormUploadsTest {
             new Storage(
                     (ObjectStore) Proxy.newProxyInstance(
                             getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
-                                storedMetadata = ((PutRequest) arguments[0]).metadata().user();
+                                storedMetadata =
+                                        ((PutRequest) arguments[0]).metadata().user();
                                 throw new UnsupportedOperationException(method.getName());
                             }),
                     new RequestAdmission(
