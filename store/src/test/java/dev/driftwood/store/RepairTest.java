@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,24 @@ class RepairTest extends StoreScenario {
         eventually().until(() -> a.count("repaired.files") == 1);
         assertThat(a.count("repaired.bytes")).isEqualTo(FileService.CHUNK_BYTES);
         assertThat(a.files().getFirst()).hasSameBinaryContentAs(b.files().getFirst());
+    }
+
+    @Test
+    void aStallDoesNotPutOffTheCollectionOfGarbage() {
+        putOnAllThree(CONTENT);
+        var stalls = new AtomicInteger();
+        a.groups().beforeEachLocalRead(() -> {
+            if (Thread.currentThread().getName().equals("store-sweep") && stalls.getAndIncrement() == 0) {
+                Deadline.after(TIME_TO_SWEEP).pause(TIME_TO_SWEEP);
+            }
+        });
+
+        a.store().start();
+
+        eventually().alias("the next pass").until(() -> stalls.get() > 1);
+        put(new byte[1]);
+        rig.ageEverything();
+        eventually().until(() -> a.files().isEmpty());
     }
 
     @Test

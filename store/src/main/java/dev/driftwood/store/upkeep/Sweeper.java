@@ -34,7 +34,7 @@ final class Sweeper implements Chore.Round {
     private static final Logger log = LoggerFactory.getLogger(Sweeper.class);
     private static final Duration QUERY_PATIENCE = Duration.ofSeconds(5);
 
-    /** However many files there are, looking at them takes at most one part in this many of a core. */
+    /** Looking at the files takes at most one part in this many of a core, unless that would keep garbage for too long. */
     private static final int REST_PER_WORK = 50;
 
     /** Handing over a large shard takes long, and must not keep the others' garbage from being collected. */
@@ -79,7 +79,9 @@ final class Sweeper implements Chore.Round {
             }
         });
         node.custody().doubtOnly(absent.keySet());
-        Thread.sleep(Duration.ofNanos((System.nanoTime() - start - waitingNanos) * REST_PER_WORK));
+        // A pass that was held up by a stall or a pause looks like a great deal of work.
+        long rest = (System.nanoTime() - start - waitingNanos) * REST_PER_WORK;
+        Thread.sleep(Duration.ofNanos(Math.min(rest, node.settings().keepReplaced().toNanos())));
     }
 
     private void sweep(HashRange range, List<Ticket> files) throws IOException {
