@@ -93,6 +93,26 @@ class LogSegmentsTest {
         assertThat(others.getFirst().items()).containsExactly("saved", "kept");
     }
 
+    /** The file is as a crash leaves it between being cut short and being renamed. */
+    @Test
+    void aSegmentThatEndsBeforeItsNameSaysCanBeReadAgain() throws Exception {
+        first.stop();
+        Path segment = openSegment();
+        String start = segment.getFileName().toString().replace("inprogress_", "");
+        Files.move(segment, segment.resolveSibling(start + "-1000"));
+
+        for (String item : List.of("second", "third", "fourth")) {
+            first.start();
+            cluster.settle();
+            first.save(item);
+            first.stop();
+        }
+        first.start();
+
+        cluster.runUntil(() -> first.localItems().containsAll(List.of("saved", "fourth")));
+        assertThat(first.shardFolder().resolve("damaged")).doesNotExist();
+    }
+
     /** Leaves the first node running alone, with an entry in whose place the others have committed another. */
     private void restartWithAnEntryToTakeBack() throws Exception {
         others.forEach(node -> Gates.shut(node.replica().orElseThrow()));

@@ -16,9 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -59,13 +63,7 @@ public record LogFolder(GroupId group, Path root) {
         for (Path file : segments()) {
             LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
             if (segment != null) {
-                LogSegment.readSegmentFile(
-                        file.toFile(),
-                        segment.getStartEnd(),
-                        SizeInBytes.valueOf(RatisSettings.LARGEST_ENTRY_BYTES),
-                        CorruptionPolicy.WARN_AND_RETURN,
-                        null,
-                        entry -> terms.put(entry.getIndex(), entry.getTerm()));
+                terms.putAll(termsIn(segment));
             }
         }
         long last = state.getIndex();
@@ -91,6 +89,7 @@ public record LogFolder(GroupId group, Path root) {
         for (Path segment : segments()) {
             checkIsReadable(segment);
         }
+        nameLastSegmentByItsEntries();
         // What a killed process wrote but did not sync looks synced to its successor, which will promise it.
         syncSegments();
         Path saved = current().resolve("raft-meta.conf");
@@ -100,6 +99,47 @@ public record LogFolder(GroupId group, Path root) {
         } else if (!Files.exists(saved) || !Arrays.equals(Files.readAllBytes(saved), wanted)) {
             Files.write(saved, wanted);
         }
+    }
+
+    /**
+     * A closed segment holds less than its name says if it has rotted, or if a crash came between cutting and renaming it. Ratis
+     * would carry on from its last entry, and then look for the file under a name that it does not have.
+     */
+    private void nameLastSegmentByItsEntries() throws IOException {
+        List<LogSegmentPath> lastFirst = segments().stream()
+                .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
+                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd).reversed())
+                .toList();
+        for (LogSegmentPath segment : lastFirst) {
+            NavigableMap<Long, Long> held;
+            try {
+                held = termsIn(segment);
+            } catch (RuntimeException _) {
+                // Ratis will find the same fault, and say what it is.
+                return;
+            }
+            if (!held.isEmpty()) {
+                Path named = current().resolve("log_" + held.firstKey() + "-" + held.lastKey());
+                if (segment.getPath().getFileName().toString().startsWith("log_" + held.firstKey() + "-")
+                        && Files.notExists(named)) {
+                    Files.move(segment.getPath(), named);
+                }
+                return;
+            }
+        }
+    }
+
+    /** By index, as far as the entries can be read. */
+    private static NavigableMap<Long, Long> termsIn(LogSegmentPath segment) throws IOException {
+        var terms = new TreeMap<Long, Long>();
+        LogSegment.readSegmentFile(
+                segment.getPath().toFile(),
+                segment.getStartEnd(),
+                SizeInBytes.valueOf(RatisSettings.LARGEST_ENTRY_BYTES),
+                CorruptionPolicy.WARN_AND_RETURN,
+                null,
+                entry -> terms.put(entry.getIndex(), entry.getTerm()));
+        return terms;
     }
 
     /** Ratis would take a read that fails, for whatever reason, for the end of the log, and cut the rest off. */
