@@ -24,7 +24,7 @@ no other has, and it can still pass that on.
 
 | In Ratis | What could follow | What we do |
 |---|---|---|
-| A sole voter elects itself without asking anyone | An emptied replica that replays the log of a group that it founded alone could lead it, empty | It takes a leader's state, and no entries before that |
+| A sole voter elects itself without asking anyone | An emptied replica that replays the log of a group that it founded alone could lead it, empty | It took a leader's state, and no entries before that. Now [it holds no election meanwhile](940-a-former-sole-voter-led-an-empty-shard.md) |
 | A leader never lowers its record of what a follower holds | It would keep sending entries that the follower cannot attach | The record is reset when the follower says that it has less |
 
 With the position ignored, `DamagedReplicasTest` served a list without its last saved item.
@@ -32,8 +32,7 @@ With the position ignored, `DamagedReplicasTest` served a list without its last 
 ## What remains
 
 If the damage is found when the files are opened, the end of the log is not known. That replica votes for nobody until a
-leader has sent it the state, so with another voter gone too, that one shard stays down. The same holds if the surviving
-voter has just restarted and had never flushed its state. A log that rots so as to look merely shorter is taken for an old
+leader has sent it the state, so with another voter gone too, that one shard stays down. A log that rots so as to look merely shorter is taken for an old
 disk, and a damaged term or vote cannot be done without: both still retire the member. In one short campaign, one round of
 flipped logs and tables cost two replicas, and the other retired the node in that way. Tables are not scrubbed, so damage
 waits for a read or a compaction.

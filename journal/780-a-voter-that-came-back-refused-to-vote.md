@@ -22,3 +22,8 @@ A log from after a later revival passes too, since its terms may be lower.
 ## Cost
 
 The meaning of one field of `past` has changed.
+
+## What was tried against it
+
+A second reader went through the rule with removed, damaged and revived groups, and found no way for it to elect a candidate who lacks a saved write within one era. A log from an earlier era with a higher term did pass it, and was refused only by the map, so eras are now compared first.
+`RevivalTest.aFormerVoterCanComeBackToAGroupThatWasRevivedInAnEarlierTerm` covers the clause for revived groups. The replay of a log that this fix relies on had [an older bug](940-a-former-sole-voter-led-an-empty-shard.md).

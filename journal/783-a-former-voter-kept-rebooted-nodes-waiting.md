@@ -21,3 +21,9 @@ One that was emptied because of damage still does not count.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader found that a rotted log or a restored disk lets it count no more than a node without a replica did. But the fix was incomplete. If the former voter rebooted too, had to excuse witnesses and was cleared first, it allowed for having acknowledged
+all that its peers had, and they waited for ever again. Now a removed replica never makes its node unsure. It reports what it may have held, like any other, and the node that asks supports no candidate who lacks that.
+`RebootsTest.aFormerVoterThatIsAskedBackAndRebootsTooHoldsUpNobody` was seen to fail without this.

@@ -130,6 +130,26 @@ class DamagedReplicasTest {
         }
     }
 
+    /** A restart takes a state back to its last flush, so the one that is elected has none to send. */
+    @Test
+    void anEmptiedReplicaMakesAMajorityWithOneThatHasJustRestarted() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node emptied = cluster.node(1);
+            Node whole = cluster.node(2);
+            cluster.node(0).save("saved");
+            cluster.runUntil(() -> whole.localItems().contains("saved"));
+            cluster.node(0).stop();
+            stopAndDiscard(emptied);
+            whole.stop();
+
+            whole.start();
+            emptied.start();
+
+            assertThat(whole.items()).containsOnly("saved");
+        }
+    }
+
     @Test
     void anOnlyCopyThatIsDamagedIsNotTakenForAnEmptyOne() throws Exception {
         try (var cluster = new TestCluster(folder, 1)) {
@@ -167,7 +187,7 @@ class DamagedReplicasTest {
     }
 
     /** Leaves its folder as a running node does that has found damage. */
-    private static void stopAndDiscard(Node node) throws IOException {
+    static void stopAndDiscard(Node node) throws IOException {
         LogPosition end = Gates.shutAtEnd(node.replica().orElseThrow());
         node.stop();
         Gates.discard(TestCluster.SHARD, node.shardFolder(), end);

@@ -10,12 +10,15 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.wire.RecallRequest;
+import dev.driftwood.cluster.consensus.wire.Recollection;
 import dev.driftwood.cluster.consensus.wire.Testify;
 import dev.driftwood.cluster.consensus.wire.Witnessed;
 import dev.driftwood.cluster.identity.BootFile;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Tap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +37,9 @@ class RebootsTest {
 
     private static final Rpc<Testify, Witnessed> TESTIFY =
             Rpc.of("witness.testify", Lane.CONSENSUS, Testify.parser(), Witnessed.parser());
+
+    private static final Rpc<RecallRequest, Recollection> RECALL =
+            Rpc.of("witness.recall", Lane.CONSENSUS, RecallRequest.parser(), Recollection.parser());
 
     @TempDir
     Path folder;
@@ -96,6 +102,49 @@ class RebootsTest {
             FileTree.delete(wiped.folder);
 
             wiped.start();
+            for (Node node : staying) {
+                node.start();
+            }
+
+            assertThat(cluster.node(0).items()).containsOnly("first");
+        }
+    }
+
+    /** It has lost two witnesses, and so must allow for having acknowledged all that its peers have. It is cleared first. */
+    @Test
+    void aFormerVoterThatIsAskedBackAndRebootsTooHoldsUpNobody() throws Exception {
+        try (var cluster = new TestCluster(folder, 5)) {
+            List<Node> staying = List.of(cluster.node(0), cluster.node(1));
+            Node former = cluster.node(2);
+            List<Node> wiped = List.of(cluster.node(3), cluster.node(4));
+            cluster.foundAnotherShard(cluster.node(0), cluster.node(1), cluster.node(4));
+            cluster.settle();
+            cluster.want(cluster.node(0), cluster.node(1), cluster.node(3));
+            cluster.settle();
+            cluster.runUntil(() -> former.replica().isEmpty()
+                    && former.witnesses().size() == 4
+                    && staying.stream().allMatch(node -> node.witnesses().size() == 3));
+            cluster.node(0).save("first");
+            former.tap(Raft.MESSAGE, (_, _, _) -> {
+                throw new CallFailed.Refused("cut");
+            });
+            former.tap(Raft.SNAPSHOT, (_, _, _) -> {
+                throw new CallFailed.Refused("cut");
+            });
+            cluster.want(cluster.node(0), cluster.node(1), former);
+            cluster.runUntil(() -> former.replica().isPresent());
+            cluster.cutPower();
+
+            for (Node node : wiped) {
+                FileTree.delete(node.folder);
+                node.start();
+            }
+            former.start(transport -> Tap.install(transport, RECALL, (request, caller, real) -> {
+                if (former.replica().isEmpty()) {
+                    throw new CallFailed.Refused("not yet");
+                }
+                return real.handle(request, caller);
+            }));
             for (Node node : staying) {
                 node.start();
             }

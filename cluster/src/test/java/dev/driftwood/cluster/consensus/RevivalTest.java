@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.BarrierRequest;
@@ -16,6 +17,7 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +125,40 @@ class RevivalTest {
 
             second.save("later");
             assertThat(Era.of(replicaOf(second).context().index()).number()).isGreaterThan(lost.number());
+        }
+    }
+
+    /** It was told of its removal in a term that neither it nor the survivor has been in. */
+    @Test
+    void aFormerVoterCanComeBackToAGroupThatWasRevivedInAnEarlierTerm() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node leader = cluster.node(0);
+            Node survivor = cluster.node(1);
+            Node former = cluster.node(2);
+            cluster.spreadShardsOverFourNodes();
+            cluster.settle();
+            leader.save("kept");
+            former.stop();
+            cluster.want(leader, survivor, cluster.node(3));
+            cluster.settle();
+            cluster.runUntil(() -> replicaOf(survivor).context().roster().voters().size() == 3
+                    && !replicaOf(survivor).context().roster().names(former.id()));
+            Gates.shut(replicaOf(survivor));
+            leader.save("lost");
+            for (int election = 0; election < 2 * ELECTIONS_MISSED; election++) {
+                leader.stop();
+                leader.start().save("lost");
+            }
+            former.start();
+            cluster.publish();
+            cluster.runUntil(() -> Files.exists(former.shardFolder().resolve("removed")));
+            List.of(leader, cluster.node(3), survivor).forEach(Node::stop);
+            assertThat(revive(survivor.start(), "n0", "n3")).contains(TestCluster.SHARD);
+
+            cluster.want(survivor, former);
+
+            cluster.settle();
+            assertThat(former.items()).containsOnly("kept");
         }
     }
 

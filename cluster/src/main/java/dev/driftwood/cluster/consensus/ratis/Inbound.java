@@ -48,6 +48,7 @@ final class Inbound {
     private final Voter voter;
     private final Configurations configurations;
     private final Appends appends;
+    private final ElectionPause pause;
     private final ReentrantLock gate = new ReentrantLock();
     private final AtomicReference<CompletableFuture<Void>> nextAppend =
             new AtomicReference<>(new CompletableFuture<>());
@@ -63,7 +64,9 @@ final class Inbound {
             RaftServer.Division division,
             Segments segments,
             Standing standing,
-            Configurations configurations) {
+            Configurations configurations,
+            ElectionPause pause) {
+        this.pause = pause;
         this.host = host;
         this.server = division.getRaftServer();
         this.division = division;
@@ -142,10 +145,10 @@ final class Inbound {
         }
     }
 
-    /** A replica that lacks its state hears only who leads. Its reply tells that leader what it needs. */
+    /** A replica that needs a snapshot hears only who leads. Its reply tells that leader what it needs. */
     private AppendEntriesRequestProto takeable(AppendEntriesRequestProto request) {
         RaftPeerId leader = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-        return standing.lacksState()
+        return standing.needsSnapshot()
                 ? heartbeat(leader, request.getLeaderTerm())
                         .setInitializing(true)
                         .build()
@@ -162,7 +165,13 @@ final class Inbound {
         }
         var promise = new AtomicReference<Optional<Progress>>(Optional.empty());
         AppendEntriesReplyProto reply = alone(() -> {
-            AppendEntriesReplyProto appended = appends.deliver(request);
+            pause.beginIfLeftAloneBy(request.getEntriesList());
+            AppendEntriesReplyProto appended;
+            try {
+                appended = appends.deliver(request);
+            } finally {
+                pause.endUnlessAlone();
+            }
             segments.syncCut();
             if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
                 // Its leader may now leave it alone for a while, and an election would cost more than it has.

@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus.ratis;
 
-import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 
@@ -15,8 +14,7 @@ import dev.driftwood.cluster.consensus.witness.LogPosition;
  *   <li>That it supports no candidate, itself included, who lacks an entry that it acknowledged. For that it needs to
  *       know only where its log ended. If the log cannot say, it supports nobody until a leader of its term or a later one
  *       has said where <em>its</em> log ends: that log has every acknowledged entry that can still matter.
- *   <li>That it never leads with less. A sole voter asks nobody before it leads, so the replica is never given a
- *       configuration in which it is alone. That is why it takes a leader's state, and does not replay the log.
+ *   <li>That it never leads with less. A sole voter asks nobody before it leads, so that takes an {@link ElectionPause}.
  * </ol>
  *
  * <p>Why a removed replica can start again empty. It supports only a candidate who has an entry from after the removal. Such a
@@ -41,11 +39,8 @@ public record Predecessor(LogPosition end, boolean wasDamaged) {
         return end.equals(UNKNOWN_END);
     }
 
-    /** Whether the replica may vote for a candidate whose log ends there. A revived group may go on in an earlier term. */
+    /** Whether the replica may vote for a candidate whose log ends there. */
     boolean allows(LogPosition candidate) {
-        return !candidate.isBefore(end)
-                || (!wasDamaged
-                        && Era.of(candidate.index()).number()
-                                > Era.of(end.index()).number());
+        return !endIsUnknown() && LogPosition.BY_AGE.compare(candidate, end) >= 0;
     }
 }

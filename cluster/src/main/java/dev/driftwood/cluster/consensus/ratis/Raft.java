@@ -94,9 +94,14 @@ public final class Raft implements AutoCloseable {
                 .setStateMachine(applier)
                 .build();
         long applied = state.applied().getIndex();
+        ElectionPause pause;
         try {
-            server.start();
             division = server.getDivision(groupId);
+            pause = new ElectionPause(division);
+            if (!predecessor.equals(Predecessor.NONE)) {
+                pause.begin();
+            }
+            server.start();
             Hush.stopPauseMonitor(server);
             Hush.stopPollingForCommits(division);
             Hush.finishAppendsInPlace(division);
@@ -110,11 +115,16 @@ public final class Raft implements AutoCloseable {
         info = division.getInfo();
         standing = new Standing(host, division, state, folder, votes, applier, predecessor);
         configurations = new Configurations(division, state);
-        inbound = new Inbound(host, division, segments, standing, configurations);
+        inbound = new Inbound(host, division, segments, standing, configurations, pause);
         leadership = new Leadership(folder.group(), division, applier, followers);
         soleVoter = new SoleVoter(host.self(), division, state, standing);
         outbound.speakFor(standing);
         applier.begin(soleVoter);
+        if (standing.hasCaughtUp()) {
+            pause.end();
+        } else {
+            pause.endUnlessAlone();
+        }
     }
 
     public Leadership leadership() {
@@ -188,7 +198,7 @@ public final class Raft implements AutoCloseable {
         return standing.hasCaughtUp();
     }
 
-    /** Whether it has discarded a damaged state, and has yet to be sent another. */
+    /** Whether it has discarded a damaged state, and has yet to be sent anything. */
     public boolean lacksState() {
         return standing.lacksState();
     }

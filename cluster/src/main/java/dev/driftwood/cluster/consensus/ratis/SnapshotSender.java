@@ -9,7 +9,6 @@ import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
@@ -43,9 +42,8 @@ record SnapshotSender(
         }
         page.setOpening(receipt.getOpening());
         try (State.Export export = state.export()) {
-            if (export.applied().getIndex() < 0
-                    || State.rosterOf(export.applied()).voters().equals(Set.of(peer))) {
-                throw new NotApplied("this state is so old that " + peer + " would take itself for the only voter");
+            if (export.applied().getIndex() < 0) {
+                throw new NotApplied("this replica has yet to apply anything");
             }
             log.info("Sending {} the state of {}", peer, state.context().group());
             page.setTerm(export.applied().getTerm()).setIndex(export.applied().getIndex());

@@ -67,9 +67,14 @@ final class Standing {
         return host.witnesses().lastDoubtfulTerm(folder.group());
     }
 
-    /** Whether it has discarded a damaged state, and has yet to be sent another. */
+    /** Whether it has discarded a damaged state, and has yet to be sent anything. */
     boolean lacksState() {
-        return predecessor.wasDamaged() && state.applied().getIndex() < 0;
+        return predecessor.wasDamaged() && end().index() < 0;
+    }
+
+    /** Whether it does not know where its discarded log ended. A snapshot comes with a bound for that. */
+    boolean needsSnapshot() {
+        return predecessor.endIsUnknown();
     }
 
     /** Whether it holds all that its {@link Predecessor} promised. */
@@ -77,10 +82,9 @@ final class Standing {
         return !lacksState() && predecessor.allows(end());
     }
 
-    /** One that was removed, and has counted for nothing since, owes no more than if it had not been asked back. */
+    /** One that was removed owes nothing from before then, and its witnesses remember what it has acknowledged since. */
     boolean mayLackWhatItAcknowledged() {
-        return !hasCaughtUp()
-                && (predecessor.wasDamaged() || !host.witnesses().maySupport(folder.group(), predecessor.end()));
+        return predecessor.wasDamaged() && !hasCaughtUp();
     }
 
     /** Whether a peer whose log ends there is from before the group was revived, and so must not lead it. */
@@ -198,7 +202,7 @@ final class Standing {
                 .setGeneration(host.witnesses().generation())
                 .setDisk(host.reserve().level())
                 .setHeadroom(host.reserve().headroom())
-                .setLacksState(lacksState())
+                .setLacksState(needsSnapshot())
                 .setApplied(applied.getIndex())
                 .setHistory(applied.getHistory())
                 .build();

@@ -216,8 +216,11 @@ public final class Replicas implements AutoCloseable {
         try {
             if (replica.raft().shutOutPeersIf(() -> !replica.raft().holds(snapshot))) {
                 log.info("Replacing {} with a snapshot of entry {}", replica.group(), snapshot.index());
+                // One whose files have vanished is no better off than one that has discarded them.
+                boolean hasLostAll =
+                        replica.raft().end().index() < 0 && !host.witnesses().maySupport(replica.group(), snapshot);
                 close(replica);
-                if (replica.folder().predecessor().endIsUnknown()) {
+                if (hasLostAll || replica.folder().predecessor().endIsUnknown()) {
                     replica.folder().noteDiscardedUpTo(leadersEnd);
                 }
                 replica.folder().adoptIncoming();

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import static dev.driftwood.cluster.consensus.witness.LogPosition.BY_AGE;
+
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.consensus.Era;
@@ -56,11 +58,6 @@ record RetiredCopies(ReplicaHost host, Replicas replicas) {
     private static final Rpc<Revive, Copies> RPC =
             Rpc.of("group.retired-copies", Lane.CONTROL, Revive.parser(), Copies.parser());
     private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(8);
-
-    /** A revival does not always raise the term above those that it has lost. */
-    private static final Comparator<LogPosition> BY_AGE = Comparator.<LogPosition>comparingInt(
-                    end -> Era.of(end.index()).number())
-            .thenComparing(Comparator.naturalOrder());
 
     /** @param holder is called at its address, since it cannot join while the map's group is down */
     record Found(GroupId group, NodeId holder, Address address, LogPosition end) {}

@@ -1,10 +1,17 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.wire.Progress;
+import java.util.Comparator;
 
 /** An entry's place, ordered as Raft orders the ends of logs: by term, and then by index. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
     public static final LogPosition NONE = new LogPosition(0, -1);
+
+    /** A revival does not always raise the term above those that it has lost. */
+    public static final Comparator<LogPosition> BY_AGE = Comparator.<LogPosition>comparingInt(
+                    end -> Era.of(end.index()).number())
+            .thenComparing(Comparator.naturalOrder());
 
     public static LogPosition endOf(Progress replica) {
         return new LogPosition(replica.getLastTerm(), replica.getLastIndex());

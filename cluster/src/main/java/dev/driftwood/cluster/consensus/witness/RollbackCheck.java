@@ -358,7 +358,8 @@ final class RollbackCheck {
 
     private static Floor floorOf(int group, Collection<Recollection> answers) {
         return answers.stream()
-                .flatMap(answer -> soundReplica(group, answer).stream())
+                .flatMap(answer -> answer.getOwnList().stream())
+                .filter(peer -> peer.getGroup() == group)
                 .map(peer -> new Floor(LogPosition.endOf(peer).orLater(LogPosition.heldBy(peer)), peer.getTerm()))
                 .reduce(Floor.NONE, Floor::orHigher);
     }
