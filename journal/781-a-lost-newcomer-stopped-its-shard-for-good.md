@@ -21,3 +21,9 @@ Once the newcomer is ready, a voter that has been declared lost is removed first
 
 - If the leader changes between the two steps, the group has two voters until the newcomer has checked its files again. The lost voter does not count meanwhile, even if it returns.
 - A voter that is silent but not declared lost, as when a stopped node is drained, still leaves last. It may come back, and the group then has a majority again.
+
+## What was tried against it
+
+A second reader checked the files' quorums under each of the three rosters, a split between the two steps, and the witnesses' rules for two voters, and found nothing unsafe. But a lost voter that had come back was removed even while it stood in for
+a voter whose replica was out, which stopped the shard. It now leaves first only if the other voters say that they have all that the leader has applied. `InterruptedMovesTest.aVoterThatWasDeclaredLostStaysWhileItStandsInForAnother` was seen to fail without that.
+A shard that stops in either order of the steps [can now be revived](942-a-shard-that-stopped-in-a-move-could-not-be-revived.md).

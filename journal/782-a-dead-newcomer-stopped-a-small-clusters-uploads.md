@@ -19,3 +19,7 @@ A dead listener is dropped whenever the living voters are no more than a majorit
 ## Cost
 
 Such a newcomer checks its files again after each silence.
+
+## What was tried against it
+
+A second reader looked for a file that could be committed without the newcomer and then not be checked by it. There is none: dropping it and asking it back are two new rosters, and it starts its check again for each.

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.identity.NodeId;
@@ -112,6 +113,50 @@ class InterruptedMovesTest {
                 .anyMatch(voters -> voters.contains(newcomer.id())));
         staying.save("after");
         assertThat(leader.items()).startsWith("saved", "after");
+    }
+
+    @Test
+    void aVoterThatWasDeclaredLostStaysWhileItStandsInForAnother() throws Exception {
+        Gates.shut(staying.replica().orElseThrow());
+        leaving.isDeclaredLost = true;
+        cluster.publish();
+        leader.save("meanwhile");
+
+        newcomer.holdsItsFiles = true;
+
+        cluster.runUntil(() -> leader.replica()
+                .filter(replica -> replica.context().roster().voters().contains(newcomer.id()))
+                .isPresent());
+        leader.save("after");
+        assertThat(leader.items()).containsOnly("saved", "meanwhile", "after");
+    }
+
+    /** The map still has three voters, of which two are left. */
+    @Test
+    void aShardThatLosesBothTheLeaverAndTheNewcomerDuringThePromotionCanBeRevived() throws Exception {
+        leaving.stop();
+        Gates.shut(newcomer.replica().orElseThrow());
+        newcomer.holdsItsFiles = true;
+        cluster.runUntil(() -> Gates.electorates(staying.replica().orElseThrow()).stream()
+                .anyMatch(voters -> voters.contains(newcomer.id())));
+        newcomer.stop();
+
+        assertThat(staying.groups().revive(Set.of("n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                .contains(TestCluster.SHARD);
+
+        cluster.want(leader, staying);
+        cluster.settle();
+        staying.save("after");
+        assertThat(leader.items()).containsOnly("saved", "after");
+    }
+
+    @Test
+    void aShardThatStillHasAMajorityDuringAMoveIsNotRevived() throws Exception {
+        leaving.stop();
+        newcomer.stop();
+
+        assertThat(staying.groups().revive(Set.of("n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                .doesNotContain(TestCluster.SHARD);
     }
 
     private void onlyTheLeaverHearsOfTheNextChange() {

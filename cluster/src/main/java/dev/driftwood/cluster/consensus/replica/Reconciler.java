@@ -138,7 +138,16 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
         return roster.voters().stream()
                 .filter(voter -> !voter.equals(host.self()) && !plan.wanted().contains(voter))
                 .filter(voter -> map.member(voter).filter(Member::lost).isPresent())
+                .filter(lost -> canDoWithout(lost, roster))
                 .findAny();
+    }
+
+    /** A lost voter may have come back, and be standing in for one whose replica is out. */
+    private boolean canDoWithout(NodeId lost, Roster roster) {
+        long applied = replica.applied().getIndex();
+        return roster.voters().stream()
+                .filter(voter -> !voter.equals(lost) && !voter.equals(host.self()))
+                .allMatch(voter -> says(voter, request(), status -> status.getLastIndex() >= applied));
     }
 
     /**

@@ -11,7 +11,9 @@ import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.consensus.wire.Revived;
+import dev.driftwood.cluster.consensus.wire.Status;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
@@ -43,8 +45,9 @@ import java.util.stream.Stream;
  * An operator's last resort, for groups whose majority is gone for good: one survivor becomes the only voter, and is
  * copied from as usual. It accepts the loss of whatever that survivor lacks, so nothing ever does this by itself.
  *
- * <p>Why it does no further harm. A group is revived only if both the map and the survivor's own log say that it has no
- * majority left, and only by the first of its survivors. That one keeps its whole log, since any of it may have been
+ * <p>Why it does no further harm. A group is revived only if the survivor's own log says that it has no majority left. That log
+ * may be out of date, so the map must say so too, and then only the first of its survivors is revived. But the map cannot hear of a
+ * change of voters that stopped the group. So while one is under way, it is enough that no other host has a longer log. The survivor keeps its whole log, since any of it may have been
  * committed, and carries on in a new {@link Era}. Any other replica is then so far behind
  * that it is sent the whole state, and is no longer heard by anyone who knows of the new era. A group that has no
  * survivor at all carries on from the newest of the {@link RetiredCopies}.
@@ -66,7 +69,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         ClusterMap map = host.maps().current();
         Set<NodeId> gone = silentMembersNamed(names, map);
         Set<NodeId> survivors = map.groups().stream()
-                .flatMap(group -> heir(group.voters(), gone).stream())
+                .flatMap(group -> heir(group.voters(), gone).or(() -> heirOfMove(group, gone)).stream())
                 .collect(Collectors.toSet());
         Revive request = Revive.newBuilder()
                 .addAllGone(gone.stream().map(NodeId::toString).toList())
@@ -239,19 +242,47 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     }
 
     private boolean isHeir(LocalReplica replica, Set<NodeId> gone) {
-        return inherits(replica.group(), gone)
-                && !replica.isDamaged()
+        return !replica.isDamaged()
                 && replica.raft().electorates().stream()
                         .anyMatch(voters -> voters.contains(host.self())
-                                && heir(voters, gone).isPresent());
+                                && heir(voters, gone).isPresent())
+                && inherits(replica.group(), gone);
     }
 
     /** Of a child that the map has not heard of, the founders say what the map would. */
     private boolean inherits(GroupId group, Set<NodeId> gone) {
-        Optional<Collection<NodeId>> voters = host.maps().current().group(group).map(Group::voters);
-        return voters.or(() -> foundersOf(group))
+        Optional<Group> mapped = host.maps().current().group(group);
+        return mapped.<Collection<NodeId>>map(Group::voters)
+                .or(() -> foundersOf(group))
                 .flatMap(known -> heir(known, gone))
+                .or(() -> mapped.flatMap(moving -> heirOfMove(moving, gone)))
                 .equals(Optional.of(host.self()));
+    }
+
+    /** The host with the longest log, if the group may have other voters than the map says, and all that are left answer. */
+    private Optional<NodeId> heirOfMove(Group group, Set<NodeId> gone) {
+        List<NodeId> left =
+                group.hosts().stream().filter(node -> !gone.contains(node)).toList();
+        if (group.isSettled()
+                || left.size() == group.hosts().size()
+                || left.stream().anyMatch(host.transport()::isUnresponsive)) {
+            return Optional.empty();
+        }
+        var request = StatusRequest.newBuilder().setGroup(group.id().value()).build();
+        Deadline deadline = Deadline.after(ROLL_CALL_TIMEOUT);
+        Map<NodeId, LogPosition> ends = Poll.<NodeId, LogPosition>of(left, node -> {
+                    Status status = host.transport().call(node, LocalReplica.STATUS, request, deadline);
+                    return new LogPosition(status.getLastTerm(), status.getLastIndex());
+                })
+                .await(_ -> false, deadline);
+        // Of those with the same log, one that stays is a voter by that log.
+        return left.stream()
+                .filter(_ -> ends.size() == left.size())
+                .max(Comparator.<NodeId, LogPosition>comparing(
+                                node -> requireNonNull(ends.get(node)), LogPosition.BY_AGE)
+                        .thenComparing(group.voters()::contains)
+                        .thenComparing(group.wanted()::contains)
+                        .thenComparing(Comparator.naturalOrder()));
     }
 
     private Optional<Set<NodeId>> foundersOf(GroupId child) {
