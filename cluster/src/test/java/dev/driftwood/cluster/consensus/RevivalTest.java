@@ -141,8 +141,9 @@ class RevivalTest {
             former.stop();
             cluster.want(leader, survivor, cluster.node(3));
             cluster.settle();
-            cluster.runUntil(() -> replicaOf(survivor).context().roster().voters().size() == 3
-                    && !replicaOf(survivor).context().roster().names(former.id()));
+            cluster.runUntil(
+                    () -> replicaOf(survivor).context().roster().voters().size() == 3
+                            && !replicaOf(survivor).context().roster().names(former.id()));
             Gates.shut(replicaOf(survivor));
             leader.save("lost");
             for (int election = 0; election < 2 * ELECTIONS_MISSED; election++) {

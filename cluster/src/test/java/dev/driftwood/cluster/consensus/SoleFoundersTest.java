@@ -133,7 +133,10 @@ class SoleFoundersTest {
             if (append.hasPreviousLog() || append.getEntriesCount() == 0) {
                 throw new Refused("cut off");
             }
-            var first = append.toBuilder().clearEntries().addEntries(append.getEntries(0)).setLeaderCommit(0);
+            var first = append.toBuilder()
+                    .clearEntries()
+                    .addEntries(append.getEntries(0))
+                    .setLeaderCommit(0);
             real.handle(
                     request.toBuilder()
                             .setBody(ByteString.copyFrom(first.build().toByteArray()))

@@ -81,7 +81,8 @@ final class Sweeper implements Chore.Round {
         node.custody().doubtOnly(absent.keySet());
         // A pass that was held up by a stall or a pause looks like a great deal of work.
         long rest = (System.nanoTime() - start - waitingNanos) * REST_PER_WORK;
-        Thread.sleep(Duration.ofNanos(Math.min(rest, node.settings().keepReplaced().toNanos())));
+        Thread.sleep(
+                Duration.ofNanos(Math.min(rest, node.settings().keepReplaced().toNanos())));
     }
 
     private void sweep(HashRange range, List<Ticket> files) throws IOException {
