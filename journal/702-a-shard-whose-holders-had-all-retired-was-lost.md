@@ -22,7 +22,7 @@ Two faults were found on the way:
 ## Test
 
 `RetiredCopiesTest` has the newest copy, the repeats, a frozen parent and a missed split. The repeat was seen to fail without its fix. `LastCopyTest.aClusterWhoseNodesHaveAllRetiredIsRevivedFromTheNewestCopies` has real nodes and the map's group.
-They were not run on the old code, in which such a group has no heir.
+All four were later seen to fail on the old code, in which such a group has no heir.
 
 The five nodes, after `trust` for the fifth and two calls of `revive`, were settled in 48 s. All 80 objects from before the first backup were read, and each of the 50 later ones was whole or absent.
 
