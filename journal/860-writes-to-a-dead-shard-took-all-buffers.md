@@ -11,7 +11,7 @@ Each of those requests took its buffers, at the gateway and in the store, and th
 
 ## Fix
 
-An upload of over 8 KiB, a copy and a completion ask the node's circuit breaker first. While it is open they wait with no buffers, and get 503 after the same 7 s.
+An upload of over 8 KiB, a copy and a completion ask the node's circuit breaker first. While it is open they look their key up before they take buffers, and so wait without them, and get 503 after the same 7 s.
 Batches, aborts and listings of uploads and parts may wait for any shard, so together they get only half of the memory for objects. A completion is charged for its deletes only once it has found its parts.
 
 ## Test

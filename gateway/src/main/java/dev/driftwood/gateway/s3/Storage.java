@@ -19,7 +19,6 @@ import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -38,8 +37,6 @@ record Storage(
 
     /** A body of this size takes less memory than its connection does. */
     private static final int SMALL_BODY_BYTES = 8 << 10;
-
-    private static final Duration OUTAGE_POLL = Duration.ofMillis(100);
 
     Storage(ObjectStore store, RequestAdmission admission, Predicate<KeyHash> mayAnswer) {
         this(store, admission, admission.half("http_across_shards"), mayAnswer);
@@ -95,15 +92,10 @@ record Storage(
         }
     }
 
-    /** The store would wait as long, but with the write's buffers, and a node has those for only some dozens of writes. */
-    private void awaitShardOf(ObjectName name) throws RequestFailure {
-        KeyHash key = name.hash();
-        Deadline deadline = Api.deadline();
-        while (!mayAnswer.test(key)) {
-            if (!deadline.pause(OUTAGE_POLL)) {
-                throw ErrorCode.SERVICE_UNAVAILABLE.because(
-                        "No majority of the object's shard answers. Nothing was written.");
-            }
+    /** A look-up waits as long as the write would, but without its buffers, which a node has for only some dozens. */
+    private void awaitShardOf(ObjectName name) {
+        if (!mayAnswer.test(name.hash())) {
+            var _ = store.open(name, Api.deadline());
         }
     }
 

@@ -41,7 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,13 +63,13 @@ class WaitingWritesTest {
             store(),
             new RequestAdmission(
                     new Budget("objects", 64 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)),
-            _ -> shardAnswers());
+            _ -> !this.looksDown);
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
     private volatile long chargedDuringDelete;
     private volatile long chargedDuringOutage;
-    private final AtomicInteger asksUntilOutageEnds = new AtomicInteger();
+    private volatile boolean looksDown;
 
     @BeforeEach
     void start() throws IOException {
@@ -136,7 +135,7 @@ class WaitingWritesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aWriteHoldsNoBuffersWhileItsShardIsKnownToBeDown(boolean isCopy) throws IOException {
-        asksUntilOutageEnds.set(2);
+        looksDown = true;
         chargedDuringOutage = -1;
 
         int status = isCopy
@@ -145,7 +144,6 @@ class WaitingWritesTest {
 
         assertThat(status).isEqualTo(200);
         assertThat(chargedDuringOutage).isZero();
-        assertThat(asksUntilOutageEnds).hasValue(0);
     }
 
     @ParameterizedTest
@@ -199,15 +197,6 @@ class WaitingWritesTest {
         };
     }
 
-    private boolean shardAnswers() {
-        if (asksUntilOutageEnds.get() == 0) {
-            return true;
-        }
-        chargedDuringOutage = storage.admission().budget().usedBytes();
-        asksUntilOutageEnds.decrementAndGet();
-        return false;
-    }
-
     private int complete(int parts) throws IOException {
         String body = IntStream.rangeClosed(1, parts)
                 .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
@@ -244,7 +233,12 @@ class WaitingWritesTest {
     /** Every name has an object, which is fit to be a source, a manifest or a part. */
     private ObjectStore store() {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
-            case "open" -> Optional.of(objectNamed((ObjectName) arguments[0]));
+            case "open" -> {
+                if (arguments[0].equals(TARGET)) {
+                    chargedDuringOutage = storage.admission().budget().usedBytes();
+                }
+                yield Optional.of(objectNamed((ObjectName) arguments[0]));
+            }
             case "bucket" -> Optional.of(new Bucket("box", 1, Instant.EPOCH));
             case "endOfMultipart" -> Optional.empty();
             case "put" -> {
