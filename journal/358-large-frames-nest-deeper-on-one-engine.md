@@ -35,3 +35,6 @@ A guest thread has 256 MiB of address space, which is paid for only as it is use
 
 A second reader had 200 clients call recursions of up to 200 MB, some of which paused, on a native node of 512 MiB and a JVM one of 1 GiB. Both lived and overflowed no stack. Most calls were refused as `overloaded`, and on the small node some were `timed_out`.
 That was before locals were merged.
+
+Later a second reader checked the argument for merging line by line, and compared 99 modules of 60 random functions with V8's results for the untouched modules. They had all four types, parameters, locals that are read before any write,
+`br_table`, dead code, blocks with results, and exceptions, and were moved at about 40,000 pauses. A fifth also ran natively. None differed, though two faults that were planted in the merging showed at once. A function of 3 MB with 50,000 nested loops took 5 s on a busy machine. But [the native engine had kept its name](960-one-name-stood-for-two-kinds-of-native-code.md).

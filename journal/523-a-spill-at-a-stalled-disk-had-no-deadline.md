@@ -34,3 +34,5 @@ A continuation that a stalled write holds keeps its memory until the disk answer
 
 A second reader followed the hand-over by reading: whichever side wins the claim, the continuation is closed once, and never while it is being written.
 Asking a lost continuation for its size throws, which breaks the attempt as shipping a damaged spill does.
+
+A later reader followed the pieces: a read that was given up may still fill its buffer, but nobody reads that again. On a starved node the 6 s also count the wait for a core, which costs a replay and no data. That was not tried under load.

@@ -25,3 +25,8 @@ and begins no other load until that one has ended. Loading from a file in memory
 ## Cost
 
 A platform thread for each download, of which there are at most 64. A call that meets the stall is 5 s late. Each load of native code starts a thread.
+
+## What was tried against it
+
+A second reader looked for false alarms, by reading. The 5 s are on the clock, so a starved node can take itself for stalled. It then says that its disk is slow for 2.5 s, takes no lead for 10 s, and loads again
+as soon as the late load has ended. No failure is remembered, and no module falls back to the JVM engine for it.

@@ -20,3 +20,7 @@ The descriptor of a folder that no longer exists stays as it is. So every name t
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader checked that descriptors follow a rename before their folders do, and that a replaced folder is never below the moved one. That was by reading alone, and found nothing.

@@ -20,3 +20,7 @@ The engine keeps only what the table ends up holding, which is at most 100,000 e
 ## Cost
 
 A run on the JVM engine pays eight bytes more for each import, type and segment.
+
+## What was tried against it
+
+A second reader measured the other declarations, and found that [types and functions](961-declarations-took-the-heap-before-they-were-paid-for.md) took as much before they were paid for.

@@ -21,3 +21,7 @@ A module that stays under the cap is never refused, so a hostile one can keep ou
 ## Cost
 
 The JVM engine's compiled code has one more field. Space comes back only once a dropped module has been collected, so a refusal asks for a collection, at most once a minute.
+
+## What was tried against it
+
+A second reader found no fault by reading. A refusal leaves no mark on the class, and a module under the cap never touches the shared space.

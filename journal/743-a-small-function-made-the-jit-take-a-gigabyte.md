@@ -11,13 +11,17 @@ The JIT keeps the state of every local at every block, and `jvm.options` lets it
 
 ## Fix
 
-`jvm.options` limits each compilation of guest code to 128 MiB. One that needs more is given up, and the function stays in the interpreter, where its limit on CPU time holds.
-In the tests of `thumbnail` and `transcode`, the largest of 4,000 compilations took 78 MB. For scripts, the largest that succeeded took 64 MB.
+`jvm.options` limits each compilation of guest code to 320 MiB. One that needs more is given up, and the function stays in the interpreter, where its limit on CPU time holds.
+In the tests of `thumbnail` and `transcode`, the largest of 4,000 compilations took 78 MB. What runs scripts takes 194 MB.
 
 ## Test
 
-`JitMemoryTest` calls that function in a JVM of its own. The peak of that process was 736 MB without the option, which fails, and 201 MB with it.
+`JitMemoryTest` calls that function in a JVM of its own. The peak of that process was 736 MB without the option, which fails, and 201 MB with the first limit, of 128 MiB.
 
 ## Cost
 
 An honest function that needs more to compile is slow on the JVM engine. The limit is for each compiler thread, so a node with many cores can still take several times as much for a moment.
+
+## What was tried against it
+
+A second reader found that the first limit [left scripts uncompiled](964-the-limit-on-the-jit-left-scripts-uncompiled.md). Only Temurin 25 was tried.
