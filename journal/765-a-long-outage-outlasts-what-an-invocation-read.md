@@ -1,11 +1,8 @@
-# 765. A long outage outlasts the versions that a suspended invocation read
-
-**This is open, and no fix has been built.**
+# 765. A long outage outlasted the versions that a suspended invocation read (mostly mended)
 
 ## How it showed
 
 A check from outside set `store.keep_replaced` to 20 s, and took down a shard that its calls write for 95 s, while their inputs were overwritten. All 24 failed as `version_gone`, with two of their four writes made.
-The default of ten minutes was run only in the simulator.
 
 ## Cause
 
@@ -13,13 +10,22 @@ A suspension keeps the answers to look-ups, and not the bytes. The replay reads 
 
 ## Fix
 
-None yet. Home would have to pin those versions at their shards when it suspends the invocation, and release them at its end. Its history has only digests of the names, so that needs a new format and a new command for
-shards. It also would not cover an outage of the home itself, which can pin nothing then. Pinning before every first write would, at a commit for each object that is read.
+No shard collects a replaced version while any shard lacks a majority, or for a minute afterwards (`RecentOutages`). Its clock runs on, and so do its tickets. That covers an outage of the home too, which pins
+could not: a home that is down pins nothing, and pinning before every first write would cost a commit for each object that is read.
+
+A node hears from only a few others, so its own suspicions would not do. It asks the map's leader, which calls every member, who is silent or impaired. If that does not answer, or the node has just started or been paused, it assumes an outage.
+
+**Still open,** in two cases:
+
+- A holder with less than twice its reserve free has its shard collect as usual. Otherwise one dead shard would in time stop every write. Only pins could keep less, and we did not build them.
+- A shard whose holders all answer, but whose disks have stalled, is noticed only by the nodes that have lately called those holders. Probing every shard from every node would grow with the square of the cluster.
 
 ## Test
 
-`SimulationTest.whatHasWrittenIsFinishedAfterAnOutageThatOutlastsTheVersionsThatItRead` is expected to fail. It passes if versions are kept for longer than its outage.
+`OutlastedVersionsTest` has real nodes, and `CollectionInAnOutageTest` one shard. Both were seen to fail without the fix. The last case of the second is expected to fail. `RecentOutagesTest` has the times.
+The simulator's case is gone, since its store only pretends to collect.
 
 ## Cost
 
-None.
+During an outage, and for a minute after a leader's start, deleted and replaced objects free no space until a disk nears its reserve. Under heavy writes such a disk can refuse some before the space is back.
+Each storage node makes two small calls to the map's leader every 10 s.

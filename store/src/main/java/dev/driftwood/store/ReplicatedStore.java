@@ -1,5 +1,6 @@
 package dev.driftwood.store;
 
+import java.util.function.BooleanSupplier;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -69,12 +70,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     private final Upkeep upkeep;
     private final Counter refusedReads;
 
+    /** @param mayAnyShardBeDown whether a shard may lack a majority, anywhere in the cluster. It may wait */
     public ReplicatedStore(
             StoreSettings settings,
             Transport transport,
             MapCache maps,
             Liveness liveness,
             Groups groups,
+            BooleanSupplier mayAnyShardBeDown,
             MeterRegistry meters)
             throws IOException {
         cacheBytes = settings.cacheBytes();
@@ -86,7 +89,7 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var bucketIds = new BucketEntries(catalog);
         shards = new Shards(groups, maps, bucketIds);
         upkeep = new Upkeep(
-                new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved),
+                new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved, mayAnyShardBeDown),
                 bucketIds,
                 transport,
                 puller,

@@ -208,16 +208,21 @@ final class ScriptedLog {
         return new Context(SHARD, shardsEra.firstIndex(), roster, range);
     }
 
-    /** The log as one node sees it. Nobody leads, so the shard's clock moves only when the test moves it. */
+    /** The log as one node sees it. Unless one is told to lead, the shard's clock moves only when the test moves it. */
     final class View implements Groups, Replica {
         private final NodeId self;
         private Predicate<Replica> promotion = _ -> true;
         private volatile Interceptor interceptor = (_, _, _) -> {};
         private volatile Runnable beforeLocalRead = () -> {};
         private BooleanSupplier behind = () -> false;
+        private volatile boolean leads;
 
         View(NodeId self) {
             this.self = self;
+        }
+
+        void lead() {
+            leads = true;
         }
 
         void intercept(Interceptor next) {
@@ -310,7 +315,7 @@ final class ScriptedLog {
 
         @Override
         public boolean isLeader() {
-            return false;
+            return leads;
         }
 
         @Override

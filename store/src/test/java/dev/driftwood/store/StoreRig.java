@@ -43,6 +43,10 @@ final class StoreRig implements AutoCloseable {
     static final int MIB = 1 << 20;
 
     final ScriptedLog log = new ScriptedLog();
+    volatile boolean isAnotherShardDown;
+
+    /** For the nodes that are added from now on. */
+    long diskReserveBytes;
 
     private final Path folder;
     private final List<Node> nodes = new ArrayList<>();
@@ -130,11 +134,11 @@ final class StoreRig implements AutoCloseable {
                 cacheBytes,
                 brief,
                 Duration.ofHours(1),
-                0,
+                diskReserveBytes,
                 1000 * MIB,
                 1000 * MIB,
                 scrubPause);
-        var store = new ReplicatedStore(settings, transport, maps, new Liveness(transport, maps), groups, meters);
+        var store = new ReplicatedStore(settings, transport, maps, new Liveness(transport, maps), groups, () -> isAnotherShardDown, meters);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
         return nodes.getLast();

@@ -149,6 +149,24 @@ public final class Membership implements AutoCloseable {
         return ClusterStatus.of(map, suspects, transport::isStarved, waiting, nodes(found.getBehindList()), shunned);
     }
 
+    /**
+     * Whether any shard may lack a majority. A node hears from only a few of the others, so it asks the map's leader, which calls
+     * them all. If that does not answer, any shard may.
+     */
+    public boolean mayAnyShardBeDown() {
+        return lastRollCall().map(this::leavesAShardInDoubt).orElse(true);
+    }
+
+    private boolean leavesAShardInDoubt(Absentees found) {
+        Set<NodeId> silent = nodes(found.getNodesList());
+        Set<NodeId> impaired = nodes(found.getImpairedList());
+        ClusterMap map = maps.current();
+        return map.shards().stream().map(shard -> map.holders(shard.id())).anyMatch(holders -> holders.stream()
+                        .filter(node -> !silent.contains(node) && !impaired.contains(node) && !transport.hasSlowDisk(node))
+                        .count()
+                <= holders.size() / 2);
+    }
+
     private static Set<NodeId> nodes(List<String> names) {
         return names.stream().map(NodeId::parse).collect(Collectors.toSet());
     }

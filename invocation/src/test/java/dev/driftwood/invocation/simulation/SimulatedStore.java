@@ -111,11 +111,7 @@ final class SimulatedStore implements ObjectCalls {
     }
 
     void collectReplacedVersions() {
-        collectOlderThan(versions);
-    }
-
-    void collectOlderThan(Map<String, Long> kept) {
-        oldestKept.putAll(kept);
+        oldestKept.putAll(versions);
     }
 
     @Override

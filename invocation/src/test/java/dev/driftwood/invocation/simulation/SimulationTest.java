@@ -137,18 +137,6 @@ class SimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "An outage of over ten minutes can leave a suspended invocation half done",
-            with = "version_gone")
-    void whatHasWrittenIsFinishedAfterAnOutageThatOutlastsTheVersionsThatItRead() {
-        runEach(
-                0,
-                1,
-                seed -> new LongOutage(seed, Workload.LONG_OUTAGE, Sabotage.NONE, Duration.ofMinutes(11))
-                        .keepingReplacedVersionsFor(Duration.ofMinutes(10)));
-    }
-
-    @Test
     void whatHasWrittenIsFinishedHoweverManyPowerCutsKillItsAttempts() {
         runEach(0, 20, seed -> new FatalOutages(seed, 5));
     }

@@ -19,6 +19,9 @@ import java.util.Optional;
  *
  * <p>The leader moves the shard's clock on by one period only after it has watched the same reading for a whole period
  * on its monotonic clock. So the shard's clock may fall behind real time, but never runs ahead of it.
+ *
+ * <p>Its ticks collect no replaced version until {@link RecentOutages} are over. A holder whose disk is filling then has them
+ * collected itself, or the outage of one shard would in time stop the writes of all.
  */
 final class Clockwork implements Chore.Round {
     private static final Duration LONGEST_PERIOD = Duration.ofMinutes(1);
@@ -28,12 +31,14 @@ final class Clockwork implements Chore.Round {
     private final Upkeep.Node node;
     private final Shards shards;
     private final ShardId shard;
+    private final RecentOutages outages;
     private final Duration period;
     private long reading = -1;
     private Deadline nextTick = Deadline.after(Duration.ZERO);
 
-    Clockwork(Upkeep.Node node, ShardId shard) {
+    Clockwork(Upkeep.Node node, ShardId shard, RecentOutages outages) {
         this.node = node;
+        this.outages = outages;
         this.shards = node.shards();
         this.shard = shard;
         this.period = periodFor(node.settings());
@@ -58,16 +63,22 @@ final class Clockwork implements Chore.Round {
         if (clock != reading) {
             reading = clock;
             nextTick = Deadline.after(period);
+            if (!outages.areOver() && node.shelf().space().isNearTheReserve() && isVoter()) {
+                tick(Duration.ZERO, true);
+            }
         }
-        if (!nextTick.hasPassed() || !shards.isLedHere(shard)) {
-            return;
+        if (nextTick.hasPassed() && shards.isLedHere(shard)) {
+            tick(period, outages.areOver());
         }
+    }
+
+    private void tick(Duration elapsed, boolean collectsVersions) throws NotApplied, OutcomeUnknown {
         // Something stamped with a reading may be up to a period younger than that reading.
         Tick.Builder tick = Tick.newBuilder()
-                .setFrom(clock)
-                .setElapsedMillis(period.toMillis())
+                .setFrom(reading)
+                .setElapsedMillis(elapsed.toMillis())
                 .setKeepReplacedMillis(
-                        node.settings().keepReplaced().plus(period).toMillis())
+                        collectsVersions ? node.settings().keepReplaced().plus(period).toMillis() : Long.MAX_VALUE)
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.
@@ -79,15 +90,16 @@ final class Clockwork implements Chore.Round {
     }
 
     private void reportRoom(ShardState state) throws NotApplied, OutcomeUnknown {
-        // A newcomer without room is sent away instead.
-        boolean cramped = node.shelf().space().isCramped()
-                && shards.readHere(
-                                shard, (_, context) -> context.roster().voters().contains(node.self()))
-                        .orElse(false);
+        boolean cramped = node.shelf().space().isCramped() && isVoter();
         if (cramped != state.containsCramped(node.self().name())) {
             Cramped.Builder notice =
                     Cramped.newBuilder().setHolder(node.self().name()).setCramped(cramped);
             shards.propose(shard, Command.newBuilder().setCramped(notice).build(), Deadline.after(PROPOSAL_PATIENCE));
         }
+    }
+
+    /** Only a voter's lack of room matters, since a newcomer without room is sent away. */
+    private boolean isVoter() {
+        return shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self())).orElse(false);
     }
 }

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the chores: four for the node, and two for each replica as replicas come and go. Each replica repairs itself from
+ * Runs the chores: five for the node, and two for each replica as replicas come and go. Each replica repairs itself from
  * its own shard's other holders, so a lost node's data is rebuilt by many nodes from many nodes.
  */
 public final class Upkeep implements Losses, AutoCloseable {
@@ -46,6 +46,7 @@ public final class Upkeep implements Losses, AutoCloseable {
     private final Node node;
     private final Fetcher fetcher;
     private final Counter damaged;
+    private final RecentOutages outages;
     private final Map<ShardId, Crew> crews = new ConcurrentHashMap<>();
     private final List<Chore> nodeChores;
     private boolean wasCramped;
@@ -57,7 +58,8 @@ public final class Upkeep implements Losses, AutoCloseable {
             Shards shards,
             Shelf shelf,
             Custody custody,
-            BooleanSupplier isStarved) {}
+            BooleanSupplier isStarved,
+            BooleanSupplier mayAnyShardBeDown) {}
 
     private record Crew(Restock restock, Chore restocking, Chore clock, AtomicLong seenIndex) {
         void wakeIfNeeded(long appliedIndex, boolean roomMatters) {
@@ -77,12 +79,16 @@ public final class Upkeep implements Losses, AutoCloseable {
         var offers = new FileOffers(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new Fetcher(node, puller, meters);
+        // A node without replicas collects nothing, and so need not ask.
+        this.outages = new RecentOutages(
+                () -> crews.isEmpty() || node.mayAnyShardBeDown().getAsBoolean(), node.settings().keepReplaced(), System::nanoTime);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
+                new Chore("store-outages", RecentOutages.intervalFor(node.settings()), outages),
                 new Chore(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
@@ -162,7 +168,7 @@ public final class Upkeep implements Losses, AutoCloseable {
         Crew crew = new Crew(
                 restock,
                 new Chore("restock-" + shard, RESTING_INTERVAL, unlessStarved(restock)),
-                new Chore("clock-" + shard, clockInterval, new Clockwork(node, shard)),
+                new Chore("clock-" + shard, clockInterval, new Clockwork(node, shard, outages)),
                 new AtomicLong(-1));
         crew.restocking().start();
         crew.clock().start();

@@ -1,0 +1,92 @@
+package dev.driftwood.store;
+
+import static dev.driftwood.store.StoreRig.MIB;
+import static dev.driftwood.store.StoreRig.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.object.StoreException;
+import dev.driftwood.testing.ExpectedToFail;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** This shard is well, and one of its versions is replaced while another shard is down. */
+class CollectionInAnOutageTest extends StoreScenario {
+    /** A replaced version is due after five. */
+    private static final int TICKS = 12;
+
+    @BeforeEach
+    void replaceAVersion() {
+        rig.isAnotherShardDown = true;
+        put(new byte[] {1});
+        put(new byte[] {2});
+        a.groups().lead();
+        a.store().start();
+    }
+
+    @Test
+    void itIsKeptUntilTheOutageIsOver() {
+        awaitTicks();
+        assertThat(isKept()).isTrue();
+
+        rig.isAnotherShardDown = false;
+
+        eventually().until(() -> !isKept());
+    }
+
+    @Test
+    void butNotUntilAnyHoldersDiskIsFull() throws Exception {
+        withAFollowerNearItsReserve(() -> eventually().until(() -> !isKept()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A long outage can leave a suspended invocation half done if disks fill or stall",
+            with = "it is kept")
+    void oneThatWaitingWorkNeedsIsKeptEvenThen() throws Exception {
+        withAFollowerNearItsReserve(() -> {
+            int before = rig.log.applied();
+            eventually().until(() -> !isKept() || rig.log.applied() >= before + 10 * TICKS);
+        });
+
+        assertThat(isKept()).as("it is kept").isTrue();
+    }
+
+    private void withAFollowerNearItsReserve(Runnable test) throws Exception {
+        rig.diskReserveBytes = 4 * MIB;
+        Node follower = rig.add("r3");
+        String disk = follower.objects().toString();
+        assumeTrue(run("mount", "-t", "tmpfs", "-o", "size=16m", "small", disk), "mounting needs root");
+        try {
+            Files.write(follower.objects().resolve("filler"), new byte[10 * MIB]);
+            rig.setRoster(ids(a, b, follower));
+            follower.store().start();
+            test.run();
+        } finally {
+            follower.store().close();
+            run("umount", "--lazy", disk);
+        }
+    }
+
+    private void awaitTicks() {
+        int before = rig.log.applied();
+        eventually().until(() -> rig.log.applied() >= before + TICKS);
+    }
+
+    private boolean isKept() {
+        try {
+            outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
+            return true;
+        } catch (StoreException.VersionGone _) {
+            return false;
+        }
+    }
+
+    private static boolean run(String... command) throws IOException, InterruptedException {
+        return new ProcessBuilder(command).start().waitFor() == 0;
+    }
+}
