@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.attempt;
 
+import java.util.function.Supplier;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Step;
 import java.util.function.BooleanSupplier;
@@ -13,6 +14,9 @@ public interface ContinuationCopier {
     interface Session extends AutoCloseable {
         /** Returns the pending effect with a copy of {@code rest}, or {@link Step.Abandoned} if there is no memory. */
         Step copy(Continuation rest);
+
+        /** Loads the attempt's function, and returns what runs a throwaway instance of it up to its first step. */
+        Supplier<Step> starter();
 
         /** Whether there is memory to keep so many bytes on the heap until the session is closed. */
         boolean tryKeep(long bytes);

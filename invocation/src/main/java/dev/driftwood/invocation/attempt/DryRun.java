@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.attempt;
 
+import java.util.function.LongPredicate;
+import java.util.OptionalLong;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -27,6 +29,8 @@ import java.util.function.Supplier;
  * wrong if the function chooses its keys by the version numbers of its own writes, or by an object that changes in the
  * meantime. Then a call is refused that might have succeeded, or it writes and is suspended. Whenever the copy cannot go
  * on, the attempt proceeds.
+ *
+ * <p>A whole call can be run in the same way, to count its writes before it is admitted.
  */
 public record DryRun(
         ContinuationCopier copier,
@@ -42,6 +46,9 @@ public record DryRun(
     /** Nor may it add to a queue that delays other calls. */
     private static final Duration LONGEST_WAIT_FOR_A_CORE = Duration.ofMillis(25);
 
+    /** A call whose writes are counted would otherwise be refused, so it can afford to wait. */
+    private static final Duration TIME_TO_COUNT = Duration.ofSeconds(2);
+
     /**
      * Call it when the attempt is about to save a write, which is its held write or else the pending effect of {@code rest}.
      *
@@ -53,11 +60,23 @@ public record DryRun(
         }
         long endsAt = nanoTime.getAsLong() + TIME_LIMIT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
-            var run = new Run(attempt, session, new WriteOverlay(store), endsAt);
+            var run = new Run(attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy());
             attempt.heldWrite().ifPresent(run.overlay::apply);
             var _ = run.toItsEnd(session.copy(rest));
         } catch (Superseded | StoreException _) {
             // The attempt will meet the same trouble if it matters.
+        }
+    }
+
+    /** How often an attempt that has not begun would write, unless that reaches the limit or it cannot be run to its end in time. */
+    public OptionalLong countWrites(Attempt attempt, long limit) {
+        long endsAt = nanoTime.getAsLong() + TIME_TO_COUNT.toNanos();
+        try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
+            var run = new Run(attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt));
+            var _ = run.toItsEnd(workers.run(attempt, session.starter()));
+            return OptionalLong.of(run.writes);
+        } catch (Superseded | StoreException | ShardUnavailable _) {
+            return OptionalLong.empty();
         }
     }
 
@@ -74,13 +93,14 @@ public record DryRun(
         private final Grants grants;
         private final ContinuationCopier.Session session;
         private final WriteOverlay overlay;
-        private final long endsAt;
+        private final LongPredicate mustStopAfter;
+        private long writes;
 
-        Run(Attempt attempt, ContinuationCopier.Session session, WriteOverlay overlay, long endsAt) {
+        Run(Attempt attempt, ContinuationCopier.Session session, WriteOverlay overlay, LongPredicate mustStopAfter) {
             this.attempt = attempt;
             this.session = session;
             this.overlay = overlay;
-            this.endsAt = endsAt;
+            this.mustStopAfter = mustStopAfter;
             grants = Grants.of(attempt.request().getCode());
         }
 
@@ -98,7 +118,7 @@ public record DryRun(
         }
 
         private Step resume(Continuation rest, Answer answer) {
-            return isOver(attempt, endsAt) || isBusy()
+            return mustStopAfter.test(writes)
                     ? Step.Abandoned.CANCELLED
                     : workers.run(attempt, () -> rest.resume(answer));
         }
@@ -120,6 +140,7 @@ public record DryRun(
                     if (!session.tryKeep(mutation.bytes().size())) {
                         throw new Superseded("there is no memory for the writes of its dry run");
                     }
+                    writes++;
                     yield overlay.apply(mutation);
                 }
             };

@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.host;
 
+import dev.driftwood.invocation.reuse.PrefixSharing;
+import java.util.function.Supplier;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.InvalidModuleException;
@@ -52,6 +54,16 @@ public record GuestCopier(Modules modules, Lodgings lodgings) implements Continu
             } finally {
                 buffer.release();
                 release(size);
+            }
+        }
+
+        @Override
+        public Supplier<Step> starter() {
+            try {
+                LoadedFunction function = modules.load(attempt.request().getCode()).function();
+                return () -> PrefixSharing.startAfresh(attempt, new PrefixSharing.Runner(function, this, Supplier::get));
+            } catch (InvalidModuleException _) {
+                return () -> Step.Abandoned.CANCELLED;
             }
         }
 

@@ -46,6 +46,7 @@ public final class Host implements Recovery.Runner {
     private final PrefixSharing sharing;
     private final Reports reports;
     private final Consumer<Entry> announce;
+    private final WriteTrials trials;
 
     public Host(
             Journey.Stop here,
@@ -64,10 +65,14 @@ public final class Host implements Recovery.Runner {
         this.sharing = sharing;
         this.reports = reports;
         this.announce = announce;
+        trials = new WriteTrials(
+                admission,
+                (request, limit) -> handler.dryRun().countWrites(Attempt.beginEarly(request, here), limit),
+                System::nanoTime);
     }
 
     public Optional<Flow> admit(Request request) {
-        return admission.admit(request, sharing.covers(request)).join();
+        return trials.admit(request, sharing.covers(request)).join();
     }
 
     public boolean admitBackground(String code) {

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.OptionalLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.load.AdmissionController;
@@ -107,12 +108,21 @@ public final class InvocationAdmission {
      * @param isShared whether it will take over another invocation's computing, and so read and compute nothing
      */
     public CompletableFuture<Optional<Flow>> admit(Request request, boolean isShared) {
+        return admit(request, isShared, usualCostOf(request.getCode().getHash()));
+    }
+
+    /** The same for a call whose writes have been {@linkplain WriteTrials counted}. */
+    CompletableFuture<Optional<Flow>> admitWriting(Request request, boolean isShared, long writes) {
+        double cpuMicros = usualCostOf(request.getCode().getHash()).cpuMicros();
+        return admit(request, isShared, new UsualCost((double) writes, cpuMicros));
+    }
+
+    private CompletableFuture<Optional<Flow>> admit(Request request, boolean isShared, UsualCost usual) {
         if (!hasRoom()) {
             return CompletableFuture.completedFuture(refuse(hasMemory.getAsBoolean() ? "workers" : "memory"));
         }
         String code = request.getCode().getHash();
-        UsualCost usual = usualCostOf(code);
-        if (schedulingDelay().multipliedBy((long) usual.writes()).compareTo(MOST_DELAY_OVER_WRITES) >= 0) {
+        if (usual.writes() >= (double) writeLimit()) {
             return CompletableFuture.completedFuture(refuse("share"));
         }
         Flow flow = isShared ? Flow.ofInvocations("shared " + code) : flowOf(request);
@@ -135,6 +145,16 @@ public final class InvocationAdmission {
                     forget(request);
                     return refuse("share");
                 });
+    }
+
+    /** The number of writes from which a call is now refused, if the module with this hash usually makes as many. */
+    OptionalLong limitThatUsualWritesReach(String code) {
+        long limit = writeLimit();
+        return usualCostOf(code).writes() >= (double) limit ? OptionalLong.of(limit) : OptionalLong.empty();
+    }
+
+    private long writeLimit() {
+        return Math.ceilDiv(MOST_DELAY_OVER_WRITES.toNanos(), Math.max(1, schedulingDelay().toNanos()));
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
@@ -201,14 +221,17 @@ public final class InvocationAdmission {
     /** The guess may be far too high. The next endings correct it. */
     void learnFromUnfinished(Entry entry) {
         if (!entry.hasEnding() && entry.getIntents() >= TELLING_WRITES) {
-            var guess = new UsualCost(BacklogLimiter.GUESSED_WRITES, 0);
-            usualCosts
-                    .asMap()
-                    .merge(
-                            entry.getRequest().getCode().getHash(),
-                            guess,
-                            (usual, _) -> new UsualCost(Math.max(usual.writes(), guess.writes()), usual.cpuMicros()));
+            expectAtLeast(entry.getRequest().getCode().getHash(), BacklogLimiter.GUESSED_WRITES);
         }
+    }
+
+    /** A call that failed its trial has no ending, so the cheap ones beside it must not make the function look cheap. */
+    void learnOfWritesBeyond(String code, long limit) {
+        expectAtLeast(code, 2.0 * (double) limit);
+    }
+
+    private void expectAtLeast(String code, double writes) {
+        usualCosts.asMap().merge(code, new UsualCost(writes, 0), (usual, _) -> new UsualCost(Math.max(usual.writes(), writes), usual.cpuMicros()));
     }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */

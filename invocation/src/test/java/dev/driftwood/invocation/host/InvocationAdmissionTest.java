@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.load.AdmissionController;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class InvocationAdmissionTest {
     private static final String CODE = "thumbnail";
     private static final Duration CPU = Duration.ofMillis(40);
+    private static final Duration DRY_RUN = Duration.ofMillis(100);
 
     private long now;
     private Duration schedulingDelay = Duration.ZERO;
@@ -38,6 +40,9 @@ class InvocationAdmissionTest {
             () -> true,
             new HotObjects(heat),
             new SimpleMeterRegistry());
+    private final WriteTrials trials = new WriteTrials(admission, (_, limit) -> countWrites(limit), () -> now);
+    private int writesOfTheCall;
+    private int dryRuns;
 
     @Test
     void aFunctionThatWritesOftenIsRefusedAtADelayThatOthersBear() {
@@ -48,6 +53,56 @@ class InvocationAdmissionTest {
         assertThat(admits("photos/any")).isFalse();
         schedulingDelay = Duration.ofMillis(5);
         assertThat(admits("photos/any")).isTrue();
+    }
+
+    @Test
+    void oneCallWithThousandsOfWritesGetsNoCheapCallRefusedAndIsSoonForgotten() {
+        schedulingDelay = Duration.ofMillis(2);
+        learn(3000);
+
+        assertThat(IntStream.range(0, 100).filter(_ -> runsAfterATrial(2))).as("cheap calls that ran").hasSize(100);
+        assertThat(dryRuns).isBetween(1, 20);
+    }
+
+    @Test
+    void noCallThatWritesOftenGetsInAmongTheCheapOnes() {
+        schedulingDelay = Duration.ofMillis(2);
+        learn(3000);
+
+        for (int round = 0; round < 100; round++) {
+            assertThat(runsAfterATrial(2)).isTrue();
+            assertThat(runsAfterATrial(3000)).isFalse();
+        }
+    }
+
+    @Test
+    void trialsThatFailTakeAFifthOfTheTimeAtMost() {
+        schedulingDelay = Duration.ofMillis(2);
+        learn(3000);
+        writesOfTheCall = 3000;
+
+        while (now < DRY_RUN.multipliedBy(100).toNanos()) {
+            now += Duration.ofMillis(1).toNanos();
+            assertThat(trials.admit(request("photos/any"), false).join()).isEmpty();
+        }
+
+        assertThat(dryRuns).isBetween(19, 20);
+    }
+
+    private boolean runsAfterATrial(int writes) {
+        now += Duration.ofSeconds(1).toNanos();
+        writesOfTheCall = writes;
+        boolean isAdmitted = trials.admit(request("photos/any"), false).getNow(Optional.empty()).isPresent();
+        if (isAdmitted) {
+            learn(writes);
+        }
+        return isAdmitted;
+    }
+
+    private OptionalLong countWrites(long limit) {
+        dryRuns++;
+        now += DRY_RUN.toNanos();
+        return writesOfTheCall < limit ? OptionalLong.of(writesOfTheCall) : OptionalLong.empty();
     }
 
     @Test

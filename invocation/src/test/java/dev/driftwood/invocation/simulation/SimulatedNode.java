@@ -344,6 +344,11 @@ final class SimulatedNode implements Recovery.Runner {
         }
 
         @Override
+        public Supplier<Step> starter() {
+            throw new UnsupportedOperationException("no call is given a trial here");
+        }
+
+        @Override
         public boolean tryKeep(long bytes) {
             return true;
         }
