@@ -16,7 +16,7 @@ Both apply only until the node has been ready for a minute. A first try counted 
 
 ## Test
 
-`SlowStartTest.butTheyDoNotSetBackANodeThatHasLongBeenServing` was seen to fail without the fix, and the case after it with the first try. No test covers the line for the election timeout.
+`SlowStartTest.butTheyDoNotSetBackANodeThatHasLongBeenServing` was seen to fail without the fix, and the case after it with the first try. Both also check the verdict that gives the node its long election timeouts, which now comes from the same call.
 
 ## Cost
 

@@ -16,7 +16,7 @@ reported a lower one just afterwards.
 
 ## Test
 
-`RetriesAfterAnOutageTest.soDoesOneWhoseOnlyWriteFailedItsCondition` was seen to fail without the rule. No test in the suite covers the attempt's counting. With the fix applied to the trial, seed 647 passes, and that invocation fails untouched.
+`RetriesAfterAnOutageTest.soDoesOneWhoseOnlyWriteFailedItsCondition` was seen to fail without the rule. `CountedWritesTest` covers the attempt's counting, and its journey to another node and to home. With the fix applied to the trial, seed 647 passes, and that invocation fails untouched.
 
 ## Cost
 

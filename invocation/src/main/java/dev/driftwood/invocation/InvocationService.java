@@ -307,10 +307,7 @@ public final class InvocationService implements AutoCloseable {
             reports.send();
             breaker.tick();
             localHomes.review(isWarm);
-            hasBacklog = slowStart.isNew() && localHomes.hasBacklog();
-            if (hasBacklog) {
-                slowStart.startOver();
-            }
+            hasBacklog = localHomes.hasBacklog() && slowStart.startOver();
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.
             throw Fatal.stop("the recovery of invocations broke", e);

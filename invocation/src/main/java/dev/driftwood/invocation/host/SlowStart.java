@@ -41,11 +41,17 @@ public final class SlowStart {
         }
     }
 
-    /** Takes a new node's limit back to one call for each core, so that new calls leave the cores to those that were accepted before. */
-    public void startOver() {
-        if (progress() > 0 && isNew()) {
+    /**
+     * Takes a new node's limit back to one call for each core, so that new calls leave the cores to those that were accepted before.
+     *
+     * @return whether the node is new, and so is still catching up
+     */
+    public boolean startOver() {
+        boolean isNew = isNew();
+        if (progress() > 0 && isNew) {
             beginsAt = nanoTime.getAsLong() - 1;
         }
+        return isNew;
     }
 
     public void skip() {
@@ -54,7 +60,7 @@ public final class SlowStart {
     }
 
     /** Whether this node has not yet been ready for long enough to have warmed up under load. */
-    public boolean isNew() {
+    private boolean isNew() {
         return readyAt.stream().allMatch(since -> nanoTime.getAsLong() - since < TIME_TO_WARM.toNanos());
     }
 

@@ -53,7 +53,7 @@ class SlowStartTest {
         slowStart.begin();
         pass(Duration.ofMinutes(10));
 
-        slowStart.startOver();
+        assertThat(slowStart.startOver()).as("it is catching up").isFalse();
 
         assertThat(mostOpenAtOnce()).isEqualTo(FLOOD);
     }
@@ -64,7 +64,7 @@ class SlowStartTest {
         slowStart.begin();
         pass(Duration.ofSeconds(5));
 
-        slowStart.startOver();
+        assertThat(slowStart.startOver()).as("it is catching up").isTrue();
 
         assertThat(mostOpenAtOnce()).isEqualTo(2);
     }
