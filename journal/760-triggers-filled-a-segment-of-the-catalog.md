@@ -23,4 +23,8 @@ The first two cases of `TriggerCatalogTest`, and the first of `TriggerDraftTest`
 ## Cost
 
 `Subscription` has a name, and its entry another key. Replacing or deleting a trigger is now tried again after any concurrent change of the catalog, as making one always was.
-While a name is deleted and used again at once, a list can show both triggers for a moment.
+
+## What was tried against it
+
+A second reader found that a name can come to have two slots, which is [journal 843](843-a-revival-could-leave-two-triggers-of-one-name.md). By reading, a replacement that races a deletion is safe, since each depends on every segment,
+and a reused name gets a new id, and so none of the old one's events.

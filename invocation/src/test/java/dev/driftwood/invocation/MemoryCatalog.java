@@ -1,5 +1,7 @@
 package dev.driftwood.invocation;
 
+import com.google.protobuf.BoolValue;
+import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;
@@ -17,11 +19,20 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /** One table that stands for every group that keeps the catalog. */
 public final class MemoryCatalog implements GroupCalls {
-    private final MemoryTable table = new MemoryTable();
     private volatile Context context = new Context(GroupId.MAP, 0, Roster.UNKNOWN, HashRange.ALL);
+    private MemoryTable table = new MemoryTable();
 
     public static Catalog create() {
-        return new Catalog(new MemoryCatalog(), new SimpleMeterRegistry());
+        return new MemoryCatalog().onANewNode();
+    }
+
+    public Catalog onANewNode() {
+        return new Catalog(this, new SimpleMeterRegistry());
+    }
+
+    public synchronized void reviveEmpty() {
+        table = new MemoryTable();
+        reviveInto(new Era(1));
     }
 
     /** It loses nothing. */
@@ -31,6 +42,10 @@ public final class MemoryCatalog implements GroupCalls {
 
     @Override
     public synchronized ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+        if (!to.equals(GroupId.MAP)) {
+            // A copy for a mirror adds nothing to the one table, and a late one would undo a revival.
+            return BoolValue.of(true).toByteString();
+        }
         return new CatalogMachine().apply(command, table, context);
     }
 

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
  *
  * <p>Any key may make triggers, so their names must not decide where they lie in the catalog. Each keeps one
- * {@linkplain Transaction#freeSlot slot} for life. While a name is deleted and used again, a copy of the catalog may have both.
+ * {@linkplain Transaction#freeSlot slot} for life. Where a name has come to have two, only the later counts, and a change removes the other.
  */
 public final class TriggerCatalog {
     public static final int MAX_TRIGGERS = Subscriptions.MAX_COUNT;
@@ -90,14 +90,26 @@ public final class TriggerCatalog {
                         .build()
                         .toByteString())
                 .build();
+        removeAllBut(slot, name, transaction);
         long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription);
         return new PutResult.Saved(Trigger.of(new Entry<>(slot.get(), subscription, revision, transaction.now())));
     }
 
     private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {
+        return Subscriptions.latestOfEachName(entriesOf(name, transaction)).stream().findFirst();
+    }
+
+    private static List<Entry<Subscription>> entriesOf(String name, Transaction transaction) {
         return transaction.list(Subscriptions.SECTION).stream()
                 .filter(entry -> entry.value().getName().equals(name))
-                .findFirst();
+                .toList();
+    }
+
+    private static void removeAllBut(Optional<String> slot, String name, Transaction transaction) {
+        entriesOf(name, transaction).stream()
+                .map(Entry::name)
+                .filter(other -> !slot.equals(Optional.of(other)))
+                .forEach(other -> transaction.remove(Subscriptions.SECTION, other));
     }
 
     private static long countMadeBy(Optional<String> accessKey, Transaction transaction) {
@@ -109,18 +121,18 @@ public final class TriggerCatalog {
     /** Returns once no node would queue or send another event for it, and says whether there was such a trigger. */
     public boolean delete(String name, Predicate<Trigger> mayDelete) {
         var existed = new AtomicBoolean();
-        catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> {
-            Optional<Entry<Subscription>> found =
-                    find(transaction, name).filter(entry -> mayDelete.test(Trigger.of(entry)));
-            return found.isPresent()
-                    && existed.compareAndSet(
-                            false,
-                            transaction.remove(
-                                    Subscriptions.SECTION, found.get().name()));
-        });
+        catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> existed.compareAndSet(false, remove(transaction, name, mayDelete)));
         // This may be the repeat of a call that removed the entry a moment ago and was cut off.
         catalog.awaitOldLeases();
         return existed.get();
+    }
+
+    static boolean remove(Transaction transaction, String name, Predicate<Trigger> mayDelete) {
+        boolean isFound = find(transaction, name).map(Trigger::of).filter(mayDelete).isPresent();
+        if (isFound) {
+            removeAllBut(Optional.empty(), name, transaction);
+        }
+        return isFound;
     }
 
     /** Every trigger that was made before this call, by name. */

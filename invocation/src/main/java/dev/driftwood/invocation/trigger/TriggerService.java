@@ -94,8 +94,7 @@ public final class TriggerService implements AutoCloseable {
                 triggers.stream()
                         .collect(Collectors.toMap(
                                 entry -> entry.value().getName(),
-                                entry -> entry.value().getId(),
-                                (first, _) -> first)),
+                                entry -> entry.value().getId())),
                 led);
         hasTriggers = !triggers.isEmpty();
         if (hasTriggers) {

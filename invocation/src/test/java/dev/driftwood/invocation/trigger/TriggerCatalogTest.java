@@ -29,7 +29,8 @@ class TriggerCatalogTest {
     private static final int SEGMENTS = 64;
     private static final int SEGMENT_BYTES = 128 << 10;
 
-    private final Catalog catalog = MemoryCatalog.create();
+    private final MemoryCatalog groups = new MemoryCatalog();
+    private final Catalog catalog = groups.onANewNode();
     private final TriggerCatalog triggers = new TriggerCatalog(catalog);
 
     @Test
@@ -67,6 +68,33 @@ class TriggerCatalogTest {
         assertThat(triggers.list()).extracting(Trigger::name).containsExactly("a", "b", "c");
         assertThat(triggers.list()).extracting(Trigger::arguments).containsExactly("{}", "new", "{}");
         assertThat(triggers.list()).extracting(Trigger::id).isEqualTo(ids);
+    }
+
+    @Test
+    void aTriggerThatIsMadeAgainAfterARevivalActsOnceThoughANodeRemembersTheLostOne() {
+        loseAndMakeAgain("lost");
+
+        assertThat(triggers.list()).extracting(Trigger::arguments).containsExactly("again");
+        assertThat(new Subscriptions().matching(catalog.lastKnown(), "box/key")).hasSize(1);
+    }
+
+    @Test
+    void andNotAtAllOnceItIsDeleted() {
+        loseAndMakeAgain("lost");
+
+        change(transaction -> TriggerCatalog.remove(transaction, "lost", _ -> true));
+
+        assertThat(triggers.list()).isEmpty();
+    }
+
+    private void loseAndMakeAgain(String name) {
+        // So that it does not get the same slot twice.
+        put("other", "key", "{}");
+        put(name, "key", "{}");
+        groups.reviveEmpty();
+        var draft = new Draft("box/", "f", "again", Optional.of("key"));
+        groups.onANewNode()
+                .change(Deadline.after(Duration.ofMinutes(1)), transaction -> triggers.put(transaction, name, draft, _ -> true));
     }
 
     private PutResult put(String name, String key, String arguments) {

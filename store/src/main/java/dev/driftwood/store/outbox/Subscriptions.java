@@ -1,5 +1,10 @@
 package dev.driftwood.store.outbox;
 
+import dev.driftwood.cluster.consensus.Era;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.driftwood.store.catalog.Section;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Snapshot;
@@ -14,6 +19,11 @@ public final class Subscriptions {
     /** Every write is compared with all of them. */
     public static final int MAX_COUNT = 256;
 
+    /** The revisions of two segments can be compared only by their eras. */
+    private static final Comparator<Entry<Subscription>> BY_AGE = Comparator.<Entry<Subscription>>comparingInt(
+                    entry -> Era.of(entry.revision()).number())
+            .thenComparing(Entry::modified);
+
     private record Decoded(Snapshot from, List<Entry<Subscription>> entries) {}
 
     private volatile Optional<Decoded> last = Optional.empty();
@@ -21,10 +31,17 @@ public final class Subscriptions {
     public List<Entry<Subscription>> all(Snapshot catalog) {
         Decoded decoded = last.filter(known -> known.from().equals(catalog)).orElse(null);
         if (decoded == null) {
-            decoded = new Decoded(catalog, catalog.list(SECTION));
+            decoded = new Decoded(catalog, latestOfEachName(catalog.list(SECTION)));
             last = Optional.of(decoded);
         }
         return decoded.entries();
+    }
+
+    /** A revival can lose one entry for a while, in which its name is given another slot. Only the later one then counts. */
+    public static List<Entry<Subscription>> latestOfEachName(List<Entry<Subscription>> entries) {
+        Map<String, Entry<Subscription>> byName = new LinkedHashMap<>();
+        entries.forEach(entry -> byName.merge(entry.value().getName(), entry, BinaryOperator.maxBy(BY_AGE)));
+        return List.copyOf(byName.values());
     }
 
     /** The ids of those whose prefix the object's {@code BUCKET/KEY} has. */

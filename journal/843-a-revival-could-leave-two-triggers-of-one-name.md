@@ -1,0 +1,24 @@
+# 843. A revival could leave two triggers of one name
+
+## How it showed
+
+By an attack on [journal 760](760-triggers-filled-a-segment-of-the-catalog.md), in a test of the real catalog. A revival lost a trigger that one node still had in its copy. The trigger was made again through another node, and got another slot.
+The first node then had both, and its next change would give both to everybody. Each version was acted on twice, and deleting the trigger left the lost one at work.
+
+## Cause
+
+Segments are merged one by one. While the name decided the segment, the new entry's segment replaced the lost one. With slots they can be in different segments.
+
+## Fix
+
+Of the entries with one name only the latest counts, by era and then by time. Replacing or deleting the trigger removes the others.
+
+A lost entry that no other node has seen can still turn up after its name has been made again and deleted. Unless the mirrors lost it too, its request never succeeded, so this is one with an unknown outcome taking effect late.
+
+## Test
+
+The last two cases of `TriggerCatalogTest` were seen to fail without the fix.
+
+## Cost
+
+None. A name that is deleted and used again at once is no longer listed twice.
