@@ -1,15 +1,12 @@
 package dev.driftwood.store;
 
 import static dev.driftwood.store.StoreRig.MIB;
-import static dev.driftwood.store.StoreRig.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.driftwood.store.StoreRig.Node;
-import dev.driftwood.store.object.StoreException;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,11 +16,14 @@ class CollectionInAnOutageTest extends StoreScenario {
     /** A replaced version is due after five. */
     private static final int TICKS = 12;
 
+    private int rowsWithBothVersions;
+
     @BeforeEach
     void replaceAVersion() {
         rig.isAnotherShardDown = true;
         put(new byte[] {1});
         put(new byte[] {2});
+        rowsWithBothVersions = rig.log.rows();
         a.groups().lead();
         a.store().start();
     }
@@ -77,13 +77,9 @@ class CollectionInAnOutageTest extends StoreScenario {
         eventually().until(() -> rig.log.applied() >= before + TICKS);
     }
 
+    /** A read would go on finding it in its node's cache. */
     private boolean isKept() {
-        try {
-            outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
-            return true;
-        } catch (StoreException.VersionGone _) {
-            return false;
-        }
+        return rig.log.rows() >= rowsWithBothVersions;
     }
 
     private static boolean run(String... command) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package dev.driftwood.lab.invocation;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static dev.driftwood.lab.invocation.TestCluster.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -31,13 +30,8 @@ class OutlastedVersionsTest {
                 .withSetting("store.keep_replaced", "12s")
                 .withSetting("store.upload_life", "12s")));
         cluster.deployGuest("gated-copy", "gated_copy");
-        List<String> mapGroup = cluster.client().send("GET", "/v1/cluster").orThrow().json().path("map_group").valueStream().map(JsonNode::asText).toList();
-        String dead = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "test/dead" + i)
-                .filter(name -> !mapGroup.containsAll(victimsFor(cluster, name)))
-                .findFirst()
-                .orElseThrow();
-        List<String> victims = victimsFor(cluster, dead);
+        String dead = "test/dead";
+        List<String> victims = cluster.client().replicas(dead).nodes().subList(0, 2);
         LabNode survivor = cluster.nodes().nodes().stream()
                 .filter(node -> !victims.contains(node.name()))
                 .findFirst()
@@ -72,9 +66,5 @@ class OutlastedVersionsTest {
         InvocationReply finished = await().atMost(PATIENCE).until(() -> client.find(id), InvocationReply::ended);
         assertThat(finished.state()).as("%s", finished).isEqualTo("succeeded");
         assertThat(Retrying.untilOk(PATIENCE, () -> client.get(dead)).text()).isEqualTo("old\n");
-    }
-
-    private static List<String> victimsFor(TestCluster cluster, String name) {
-        return cluster.client().replicas(name).nodes().subList(0, 2);
     }
 }
