@@ -58,4 +58,4 @@ It is a trade, though, and makes nothing quicker: what would have finished betwe
 Another reader attacked `Backlog`, and found [journal 761](761-a-resumed-invocation-was-charged-for-its-homes-election.md). The send times that `SlowShardsTest`'s requests gained are right: only its restarts have calls from before the start,
 and no limit changed.
 
-A check from outside on saturated cores saw outcomes take 32.5 s when a home was killed in the middle of a split. By its logs and by reading, a half that is born after the restart counts only from its own birth, 11 s later there. That is not mended.
+A check from outside on saturated cores saw outcomes take 32.5 s when a home was killed in the middle of a split. That is [journal 840](840-a-splits-half-did-not-inherit-its-parents-time.md).

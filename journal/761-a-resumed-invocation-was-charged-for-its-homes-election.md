@@ -21,3 +21,7 @@ A trigger's successor, whose time has not begun while it waits, was taken likewi
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader tried staggered restarts and a slow clock, and found journals [841](841-staggered-restarts-charged-an-invocation-for-a-shards-outage.md) and [842](842-a-gateways-slow-clock-failed-new-calls-after-a-restart.md).

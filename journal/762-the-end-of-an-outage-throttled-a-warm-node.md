@@ -21,3 +21,7 @@ Both apply only until the node has been ready for a minute. A first try counted 
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader found no fault by reading, and made the two conditions one.

@@ -21,3 +21,7 @@ reported a lower one just afterwards.
 ## Cost
 
 Such an invocation fails untouched where it might just have finished. `Blocked` and `PackedHistory` have a new field.
+
+## What was tried against it
+
+A second reader found no fault by reading. A count that is stale can only be too low, and the invocation then counts as one that has written.

@@ -20,3 +20,7 @@ It is read exactly, as a trigger's is.
 ## Cost
 
 A newly signed URL may write a number differently, such as `1E+2` for `100.0` if it was sent as `1e2`. It names the same rendition.
+
+## What was tried against it
+
+A second reader read the change, and found no fault.

@@ -86,6 +86,8 @@ public final class ShardCircuitBreaker {
     private final LongSupplier nanoTime;
     private final Map<ShardId, Circuit> circuits = new ConcurrentHashMap<>();
     private volatile @Nullable Boolean wasAnyOpenThisTick;
+    private final Map<ShardId, Long> holdersGoneAt = new ConcurrentHashMap<>();
+    private volatile boolean hasNotedThisTick;
 
     public ShardCircuitBreaker(Shards shards, Executor tasks, LongSupplier nanoTime) {
         this.shards = shards;
@@ -154,6 +156,23 @@ public final class ShardCircuitBreaker {
         return shards.looksGone(shard);
     }
 
+    /** Remembers which shards' holders look gone now, for work that will show only later which shards it needs. */
+    public void noteGoneHolders() {
+        if (!hasNotedThisTick) {
+            hasNotedThisTick = true;
+            shards.oneKeyOfEach().stream()
+                    .map(shards::shardFor)
+                    .filter(shards::looksGone)
+                    .forEach(shard -> holdersGoneAt.put(shard, nanoTime.getAsLong()));
+        }
+    }
+
+    /** The time since {@link #noteGoneHolders} last found the holders of the key's shard gone, if it ever has. */
+    public Optional<Duration> timeSinceHoldersWereGone(KeyHash key) {
+        return Optional.ofNullable(holdersGoneAt.get(shards.shardFor(key)))
+                .map(goneAt -> Duration.ofNanos(nanoTime.getAsLong() - goneAt));
+    }
+
     /** Whether the key's shard has its majority, and a slow disk in it. Its silence is then no outage. */
     public boolean isOnlySlow(KeyHash key) {
         return shards.needsSlowDisk(shards.shardFor(key)) && !holdersLookGone(key);
@@ -174,6 +193,7 @@ public final class ShardCircuitBreaker {
     /** Call this a few times a second. */
     public void tick() {
         wasAnyOpenThisTick = null;
+        hasNotedThisTick = false;
         circuits.values().removeIf(circuit -> circuit.isStale() || isStarved(circuit.shard));
         circuits.values().forEach(Circuit::probeIfIdle);
     }

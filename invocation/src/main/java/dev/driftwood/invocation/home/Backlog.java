@@ -17,13 +17,14 @@ import java.util.Set;
  * replica, so the time is never more than it has really used.
  */
 final class Backlog {
-    /** Only what appears so soon after the log first moves can be old. So a gateway with a slow clock harms few calls. */
+    /** Only what appears so soon after the log first moves can be old, whatever the clock of its gateway says. */
     private static final Duration TIME_TO_REPLAY = Duration.ofSeconds(5);
 
     private final Instant nodeStartedAt;
     private final Set<Long> sequences = new HashSet<>();
     private final Map<Long, Long> waitedUntil = new HashMap<>();
     private long firstIndex = Long.MIN_VALUE;
+    private long firstNewSequence = Long.MAX_VALUE;
     private long seenAt;
     private long stoodStillUntil;
     private long majoritySince;
@@ -35,13 +36,34 @@ final class Backlog {
         majoritySince = now;
     }
 
+    /** For the half that a split has made. */
+    Backlog(Backlog parent) {
+        nodeStartedAt = parent.nodeStartedAt;
+        sequences.addAll(parent.sequences);
+        waitedUntil.putAll(parent.waitedUntil);
+        firstIndex = parent.firstIndex;
+        firstNewSequence = parent.firstNewSequence;
+        seenAt = parent.seenAt;
+        stoodStillUntil = parent.stoodStillUntil;
+        majoritySince = parent.majoritySince;
+    }
+
+    /** A leader has replayed the whole log, so whatever is accepted from here on is new. */
+    void seeLeadAt(long nextSequence) {
+        firstNewSequence = Math.min(firstNewSequence, nextSequence);
+    }
+
     /** Whether there is nothing more to see. */
     boolean isOver() {
         return sequences.isEmpty() && !isReplaying();
     }
 
-    /** @param waiting the suspended invocations whose promised time is not running */
-    void see(long index, List<Unfinished> active, List<Long> waiting, boolean holdersLookGone, long now) {
+    /** The invocation's promised time was not yet running at that moment. */
+    void seeWait(long sequence, long until) {
+        waitedUntil.merge(sequence, until, (known, _) -> known - until > 0 ? known : until);
+    }
+
+    void see(long index, List<Unfinished> active, boolean holdersLookGone, long now) {
         if (holdersLookGone || now - seenAt >= ShardCircuitBreaker.OUTAGE.toNanos()) {
             majoritySince = now;
         }
@@ -50,11 +72,10 @@ final class Backlog {
             firstIndex = index;
             stoodStillUntil = now;
         }
-        waiting.forEach(sequence -> waitedUntil.put(sequence, now));
         // A failure that could no longer be on time would only leave one half done.
         List<Unfinished> old = active.stream()
                 .filter(invocation -> sequences.contains(invocation.sequence())
-                        || (isReplaying() && invocation.sentAt().isBefore(nodeStartedAt)))
+                        || (isReplaying() && invocation.sequence() < firstNewSequence && invocation.sentAt().isBefore(nodeStartedAt)))
                 .filter(invocation -> timeWithMajorities(invocation).compareTo(Watch.PROMISED_TIME) < 0)
                 .toList();
         sequences.clear();

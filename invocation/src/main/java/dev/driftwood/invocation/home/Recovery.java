@@ -1,5 +1,7 @@
 package dev.driftwood.invocation.home;
 
+import java.util.stream.Collectors;
+import java.util.Collection;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
@@ -100,8 +102,8 @@ public final class Recovery {
     private final ShardId home;
     private final Surroundings node;
     private final RecoveryPolicy policy;
-    private final Backlog backlog;
 
+    private Backlog backlog;
     private Map<Long, Watch> watches = new HashMap<>();
     private @Nullable State lastRead;
     private long logMovedAt;
@@ -119,6 +121,30 @@ public final class Recovery {
         policy = new RecoveryPolicy(home, node);
         backlog = new Backlog(node.startedAt(), now());
         agedAt = now();
+    }
+
+    /**
+     * Call it before any home is reviewed. If this one has just been split off one of the others, it carries on from what that has
+     * seen of its invocations, since their ages in the log show neither the time since a restart nor the end of an outage.
+     */
+    public synchronized void inheritFrom(Collection<Recovery> others, Replica replica) throws NotApplied {
+        if (lastRead != null && lastRead.index() > 0) {
+            return;
+        }
+        Set<InvocationNumber> own = stateOf(replica).active().stream().map(Unfinished::number).collect(Collectors.toSet());
+        others.stream().filter(other -> !other.home.equals(home)).forEach(other -> other.bequeath(own, this));
+    }
+
+    private synchronized void bequeath(Set<InvocationNumber> numbers, Recovery child) {
+        List<Long> sequences = Stream.ofNullable(lastRead)
+                .flatMap(state -> state.active().stream())
+                .filter(invocation -> numbers.contains(invocation.number()) && watches.containsKey(invocation.sequence()))
+                .map(Unfinished::sequence)
+                .toList();
+        if (!sequences.isEmpty()) {
+            child.backlog = new Backlog(backlog);
+            sequences.forEach(sequence -> child.watches.put(sequence, new Watch(Objects.requireNonNull(watches.get(sequence)))));
+        }
     }
 
     /** Notes that an attempt is alive, if this is its home, and returns whether it should go on. */
@@ -188,7 +214,11 @@ public final class Recovery {
 
     /** Call this a few times a second. It never waits. */
     public synchronized void review(Replica replica) throws NotApplied {
+        boolean hasReplayed = replica.isLeader();
         State state = stateOf(replica);
+        if (hasReplayed) {
+            backlog.seeLeadAt(state.counters().getNextSequence());
+        }
         watch(state);
         countPeriods(state.counters(), replica.isLeader());
         if (replica.isLeader()) {
@@ -222,8 +252,12 @@ public final class Recovery {
     private void watch(State state) {
         boolean isHomeSilent = isHomeSilent(state);
         if (!backlog.isOver()) {
-            boolean areHoldersGone = node.breaker().holdersLookGone(home);
-            backlog.see(state.index(), state.active(), owedNothingYet(state), areHoldersGone, now());
+            // The map hears of a split late, and until then has no holders for the new half.
+            boolean areHoldersGone = state.range().equals(HashRange.ALL)
+                    ? node.breaker().holdersLookGone(home)
+                    : node.breaker().holdersLookGone(new KeyHash(state.range().first()));
+            seeWaits(state);
+            backlog.see(state.index(), state.active(), areHoldersGone, now());
         }
         Map<Long, Watch> current = new HashMap<>();
         for (Unfinished invocation : state.active()) {
@@ -237,14 +271,21 @@ public final class Recovery {
         watches = current;
     }
 
-    /** The suspended invocations that have yet to start, or whose shard's holders are still away. */
-    private List<Long> owedNothingYet(State state) {
-        return state.suspended().entrySet().stream()
-                .filter(waiting -> waiting.getValue().getPrecedesStart()
-                        || node.breaker()
-                                .holdersLookGone(new KeyHash(waiting.getValue().getKeyHash())))
-                .map(Map.Entry::getKey)
-                .toList();
+    /** An invocation is owed no time before its start, or while the holders of a shard that it writes are away. */
+    private void seeWaits(State state) {
+        ShardCircuitBreaker breaker = node.breaker();
+        state.suspended().forEach((sequence, suspension) -> {
+            if (suspension.getPrecedesStart() || breaker.holdersLookGone(new KeyHash(suspension.getKeyHash()))) {
+                backlog.seeWait(sequence, now());
+            }
+        });
+        breaker.noteGoneHolders();
+        for (Unfinished invocation : state.active()) {
+            invocation
+                    .keysToWrite()
+                    .flatMap(key -> breaker.timeSinceHoldersWereGone(key).stream())
+                    .forEach(ago -> backlog.seeWait(invocation.sequence(), now() - ago.toNanos()));
+        }
     }
 
     /**

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,8 +96,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     /** However short it is, the promised time starts again after it. A leader that is itself cut off cannot tell. */
     private boolean seesOutageOfShardToWrite(Unfinished invocation) {
         ShardCircuitBreaker breaker = node.breaker();
-        return Stream.of(invocation.lastWrite(), invocation.blockedAt().filter(_ -> invocation.isBlockedAtWrite()))
-                        .flatMap(Optional::stream)
+        return invocation.keysToWrite()
                         .anyMatch(key -> breaker.holdersLookGone(key) && breaker.isOpen(key))
                 && !breaker.holdersLookGone(invocation.number().home());
     }

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import java.util.stream.Stream;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
@@ -66,6 +67,11 @@ record Unfinished(
     /** Whether any of its intents may have applied. */
     boolean mayHaveWritten() {
         return intents > blocked.map(Blocked::getFailedConditions).orElse(0);
+    }
+
+    /** The keys of the writes that it is known to have to settle or make. */
+    Stream<KeyHash> keysToWrite() {
+        return Stream.concat(lastWrite.stream(), blockedAt().filter(_ -> isBlockedAtWrite()).stream());
     }
 
     /** Whether it has a write to make at {@link #blockedAt}. */

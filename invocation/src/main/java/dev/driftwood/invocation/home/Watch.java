@@ -66,6 +66,22 @@ final class Watch {
         handledAt = now - RECENT_NANOS;
     }
 
+    /** For the half that a split has given the invocation to. What the parent was doing about it is not carried on. */
+    Watch(Watch parent) {
+        heardAt = parent.heardAt;
+        isAttemptExcused = parent.isAttemptExcused;
+        seenAt = parent.seenAt;
+        ageNanos = parent.ageNanos;
+        loggedNanos = parent.loggedNanos;
+        uncountedNanos = parent.uncountedNanos;
+        isOutlasted = parent.isOutlasted;
+        intents = parent.intents;
+        intendedAt = parent.intendedAt;
+        handledAt = parent.handledAt;
+        ofHome = parent.ofHome;
+        ofShardToWrite = parent.ofShardToWrite;
+    }
+
     void beginHandling() {
         isBeingHandled = true;
         handledAt = seenAt;

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.host;
 
+import java.util.LinkedHashMap;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
@@ -27,23 +28,32 @@ public final class LocalHomes {
 
     /** Call this a few times a second, from one thread. */
     public void review(boolean hasBeenReady) {
-        Map<ShardId, Recovery> current = new HashMap<>();
+        Map<Replica, Recovery> watched = new LinkedHashMap<>();
         for (Replica replica : groups.replicas()) {
             if (replica.group() instanceof ShardId home) {
                 Recovery recovery =
                         Objects.requireNonNullElseGet(recoveries.get(home), () -> new Recovery(home, surroundings));
                 try {
-                    if (hasBeenReady) {
-                        recovery.review(replica);
-                    } else {
-                        recovery.reviewWhileStarting(replica);
-                    }
-                    current.put(home, recovery);
+                    recovery.inheritFrom(recoveries.values(), replica);
+                    watched.put(replica, recovery);
                 } catch (NotApplied _) {
                     // The replica has just closed. If it opens again, it is watched afresh.
                 }
             }
         }
+        Map<ShardId, Recovery> current = new HashMap<>();
+        watched.forEach((replica, recovery) -> {
+            try {
+                if (hasBeenReady) {
+                    recovery.review(replica);
+                } else {
+                    recovery.reviewWhileStarting(replica);
+                }
+                current.put((ShardId) replica.group(), recovery);
+            } catch (NotApplied _) {
+                // Likewise.
+            }
+        });
         recoveries = current;
     }
 

@@ -30,13 +30,18 @@ abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
     final MemoryTable table = new MemoryTable();
     final Homes homes = new Homes(this);
     final List<String> started = new ArrayList<>();
+    HashRange range = HashRange.ALL;
     long now;
     boolean hasRoom = true;
     private long index;
 
     Recovery recoveryOn(ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
+        return recoveryOf(HOME, breaker, store, bootedAt, startedAt);
+    }
+
+    Recovery recoveryOf(ShardId home, ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
         return new Recovery(
-                HOME,
+                home,
                 new Recovery.Surroundings(
                         homes,
                         new Closing(homes, store),
@@ -103,7 +108,7 @@ abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
 
     @Override
     public Context context() {
-        return new Context(HOME, index, Roster.UNKNOWN, HashRange.ALL);
+        return new Context(HOME, index, Roster.UNKNOWN, range);
     }
 
     @Override

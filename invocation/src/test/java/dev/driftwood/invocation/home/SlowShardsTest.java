@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import dev.driftwood.cluster.map.HashRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** An invocation that has written, and whose attempts never end. Its shards are slow, and all their holders are heard. */
 class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards {
     private static final ShardId WRITTEN = new ShardId(2);
+    private static final ShardId CHILD = new ShardId(3);
     private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
     private boolean isSilent;
@@ -49,7 +51,7 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
                 }
                 return new WriteResult.Written(1, 0, "");
             });
-    private final Recovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
+    private Recovery recovery = recoveryOn(breaker, store, Instant.EPOCH, STARTED_AT);
 
     @Test
     void theSilenceOfAShardWithSlowDisksEarnsNoNewTime() throws Exception {
@@ -103,6 +105,61 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         electAfter(Duration.ofSeconds(13));
         acceptAndBlock();
         reviewUntil(Duration.ofSeconds(34));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+    }
+
+    @Test
+    void norForANewOneWhoseGatewayHasASlowClock() throws Exception {
+        electAfter(Duration.ofSeconds(20));
+        reviewUntil(Duration.ofSeconds(21));
+        sentAt = STARTED_AT.minusSeconds(3600);
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(40));
+
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+    }
+
+    @Test
+    void norWhileTheHoldersOfTheShardThatItWritesHadYetToStart() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        areHoldersOfWrittenGone = true;
+        electAfter(Duration.ofSeconds(15));
+        areHoldersOfWrittenGone = false;
+        electAfter(Duration.ofSeconds(18));
+        acceptAndBlock();
+
+        reviewUntil(Duration.ofSeconds(34));
+        assertThat(entry().hasEnding()).as("it has ended").isFalse();
+        reviewUntil(Duration.ofSeconds(38));
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void aHalfThatIsSplitOffAfterARestartCountsFromThatRestart() throws Exception {
+        sentAt = STARTED_AT.minusSeconds(5);
+        acceptAndBlock();
+        electAfter(Duration.ofSeconds(11));
+        splitOff();
+        electAfter(Duration.ofSeconds(16));
+        reviewUntil(Duration.ofSeconds(23));
+
+        assertThat(entry().hasEnding()).as("it has ended").isTrue();
+    }
+
+    @Test
+    void oneThatIsSplitOffAfterAnOutageKeepsTheTimeThatThisGave() throws Exception {
+        hasRoom = false;
+        acceptAndBlock();
+        reviewUntil(Duration.ofSeconds(15));
+        areHoldersGone = true;
+        isElecting = true;
+        reviewUntil(Duration.ofSeconds(100));
+        areHoldersGone = false;
+        isElecting = false;
+        reviewUntil(Duration.ofSeconds(101));
+        splitOff();
+        reviewUntil(Duration.ofSeconds(113));
 
         assertThat(entry().hasEnding()).as("it has ended").isFalse();
     }
@@ -259,6 +316,15 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         electAfter(time);
     }
 
+    /** From here on the table is that of a half which the map has not heard of. */
+    private void splitOff() throws NotApplied {
+        long hash = InvocationIds.homeOf("id").value();
+        range = new HashRange(hash, hash);
+        Recovery child = recoveryOf(CHILD, breaker, store, Instant.EPOCH, STARTED_AT);
+        child.inheritFrom(List.of(recovery), this);
+        recovery = child;
+    }
+
     private void electAfter(Duration time) throws NotApplied {
         isStarting = true;
         isElecting = true;
@@ -302,12 +368,12 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
 
     @Override
     public List<KeyHash> oneKeyOfEach() {
-        return List.of();
+        return List.of(KeyHash.of("test/written"));
     }
 
     @Override
     public boolean looksDown(ShardId shard) {
-        return areHoldersGone || (areHoldersOfWrittenGone && shard.equals(WRITTEN));
+        return areHoldersGone || shard.equals(CHILD) || (areHoldersOfWrittenGone && shard.equals(WRITTEN));
     }
 
     @Override
