@@ -27,4 +27,4 @@ A burst of such a function is refused beyond 10 calls of 100 writes for each gat
 By reading only: it refuses calls before they are accepted, so it cannot change an answer.
 
 Another reader noted that only endings correct a function's usual number of writes. So after one call with thousands of them, its cheap calls are refused too, for as long as other load keeps the wait for a thread above a millisecond or so.
-That was not run. Letting the estimate fade was rejected on paper, since it would accept calls that write and then time out.
+That is [journal 844](844-one-call-with-many-writes-got-cheap-calls-refused.md).
