@@ -1,7 +1,6 @@
 package dev.driftwood.invocation;
 
 import com.google.protobuf.BoolValue;
-import dev.driftwood.cluster.consensus.Era;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Context;

@@ -1,6 +1,5 @@
 package dev.driftwood.store;
 
-import java.util.function.BooleanSupplier;
 import dev.driftwood.cluster.Budget;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Groups;
@@ -52,6 +51,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -89,7 +89,14 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
         var bucketIds = new BucketEntries(catalog);
         shards = new Shards(groups, maps, bucketIds);
         upkeep = new Upkeep(
-                new Upkeep.Node(transport.self(), settings, shards, shelf, custody, transport.lag()::isStarved, mayAnyShardBeDown),
+                new Upkeep.Node(
+                        transport.self(),
+                        settings,
+                        shards,
+                        shelf,
+                        custody,
+                        transport.lag()::isStarved,
+                        mayAnyShardBeDown),
                 bucketIds,
                 transport,
                 puller,

@@ -138,7 +138,8 @@ final class StoreRig implements AutoCloseable {
                 1000 * MIB,
                 1000 * MIB,
                 scrubPause);
-        var store = new ReplicatedStore(settings, transport, maps, new Liveness(transport, maps), groups, () -> isAnotherShardDown, meters);
+        var store = new ReplicatedStore(
+                settings, transport, maps, new Liveness(transport, maps), groups, () -> isAnotherShardDown, meters);
         members.add(new Member(id, Role.STORAGE, rack, transport.address()));
         nodes.add(new Node(store, transport, maps, groups, meters, settings.folder()));
         return nodes.getLast();

@@ -161,10 +161,14 @@ public final class Membership implements AutoCloseable {
         Set<NodeId> silent = nodes(found.getNodesList());
         Set<NodeId> impaired = nodes(found.getImpairedList());
         ClusterMap map = maps.current();
-        return map.shards().stream().map(shard -> map.holders(shard.id())).anyMatch(holders -> holders.stream()
-                        .filter(node -> !silent.contains(node) && !impaired.contains(node) && !transport.hasSlowDisk(node))
-                        .count()
-                <= holders.size() / 2);
+        return map.shards().stream()
+                .map(shard -> map.holders(shard.id()))
+                .anyMatch(holders -> holders.stream()
+                                .filter(node -> !silent.contains(node)
+                                        && !impaired.contains(node)
+                                        && !transport.hasSlowDisk(node))
+                                .count()
+                        <= holders.size() / 2);
     }
 
     private static Set<NodeId> nodes(List<String> names) {

@@ -1,9 +1,9 @@
 package dev.driftwood.invocation.attempt;
 
-import java.util.function.Supplier;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Step;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Makes throwaway copies of an attempt's continuations on this node, from memory that nothing else is waiting for. */
 public interface ContinuationCopier {

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.attempt;
 
-import java.util.function.LongPredicate;
-import java.util.OptionalLong;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.Effect;
@@ -14,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -72,7 +72,8 @@ public record DryRun(
     public OptionalLong countWrites(Attempt attempt, long limit) {
         long endsAt = nanoTime.getAsLong() + TIME_TO_COUNT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
-            var run = new Run(attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt));
+            var run = new Run(
+                    attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt));
             var _ = run.toItsEnd(workers.run(attempt, session.starter()));
             return OptionalLong.of(run.writes);
         } catch (Superseded | StoreException | ShardUnavailable _) {

@@ -75,7 +75,9 @@ final class Backlog {
         // A failure that could no longer be on time would only leave one half done.
         List<Unfinished> old = active.stream()
                 .filter(invocation -> sequences.contains(invocation.sequence())
-                        || (isReplaying() && invocation.sequence() < firstNewSequence && invocation.sentAt().isBefore(nodeStartedAt)))
+                        || (isReplaying()
+                                && invocation.sequence() < firstNewSequence
+                                && invocation.sentAt().isBefore(nodeStartedAt)))
                 .filter(invocation -> timeWithMajorities(invocation).compareTo(Watch.PROMISED_TIME) < 0)
                 .toList();
         sequences.clear();

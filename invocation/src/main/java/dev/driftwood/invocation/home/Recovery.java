@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import java.util.stream.Collectors;
-import java.util.Collection;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
@@ -16,6 +14,7 @@ import dev.driftwood.invocation.wire.Verdict;
 import dev.driftwood.store.object.StoreException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,19 +131,22 @@ public final class Recovery {
         if (lastRead != null && lastRead.index() > 0) {
             return;
         }
-        Set<InvocationNumber> own = stateOf(replica).active().stream().map(Unfinished::number).collect(Collectors.toSet());
+        Set<InvocationNumber> own =
+                stateOf(replica).active().stream().map(Unfinished::number).collect(Collectors.toSet());
         others.stream().filter(other -> !other.home.equals(home)).forEach(other -> other.bequeath(own, this));
     }
 
     private synchronized void bequeath(Set<InvocationNumber> numbers, Recovery child) {
         List<Long> sequences = Stream.ofNullable(lastRead)
                 .flatMap(state -> state.active().stream())
-                .filter(invocation -> numbers.contains(invocation.number()) && watches.containsKey(invocation.sequence()))
+                .filter(invocation ->
+                        numbers.contains(invocation.number()) && watches.containsKey(invocation.sequence()))
                 .map(Unfinished::sequence)
                 .toList();
         if (!sequences.isEmpty()) {
             child.backlog = new Backlog(backlog);
-            sequences.forEach(sequence -> child.watches.put(sequence, new Watch(Objects.requireNonNull(watches.get(sequence)))));
+            sequences.forEach(
+                    sequence -> child.watches.put(sequence, new Watch(Objects.requireNonNull(watches.get(sequence)))));
         }
     }
 

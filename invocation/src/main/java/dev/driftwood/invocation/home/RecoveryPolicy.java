@@ -96,8 +96,7 @@ record RecoveryPolicy(ShardId home, Recovery.Surroundings node) {
     /** However short it is, the promised time starts again after it. A leader that is itself cut off cannot tell. */
     private boolean seesOutageOfShardToWrite(Unfinished invocation) {
         ShardCircuitBreaker breaker = node.breaker();
-        return invocation.keysToWrite()
-                        .anyMatch(key -> breaker.holdersLookGone(key) && breaker.isOpen(key))
+        return invocation.keysToWrite().anyMatch(key -> breaker.holdersLookGone(key) && breaker.isOpen(key))
                 && !breaker.holdersLookGone(invocation.number().home());
     }
 

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import java.util.stream.Stream;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.invocation.wire.Blocked;
 import dev.driftwood.invocation.wire.Entry;
@@ -8,6 +7,7 @@ import dev.driftwood.invocation.wire.Fault;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What {@link Recovery} keeps in memory of an unfinished invocation. The arguments and the history stay on disk.

@@ -1,7 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import dev.driftwood.invocation.reuse.PrefixSharing;
-import java.util.function.Supplier;
 import dev.driftwood.continuation.Continuation;
 import dev.driftwood.continuation.InvalidContinuationException;
 import dev.driftwood.continuation.InvalidModuleException;
@@ -13,10 +11,12 @@ import dev.driftwood.invocation.attempt.ContinuationCopier;
 import dev.driftwood.invocation.function.Modules;
 import dev.driftwood.invocation.memory.Lodger;
 import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.reuse.PrefixSharing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.foreign.MemorySegment;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Copies a continuation by encoding and restoring it. A copy never waits for memory, and never evicts anything. */
 public record GuestCopier(Modules modules, Lodgings lodgings) implements ContinuationCopier {
@@ -60,8 +60,10 @@ public record GuestCopier(Modules modules, Lodgings lodgings) implements Continu
         @Override
         public Supplier<Step> starter() {
             try {
-                LoadedFunction function = modules.load(attempt.request().getCode()).function();
-                return () -> PrefixSharing.startAfresh(attempt, new PrefixSharing.Runner(function, this, Supplier::get));
+                LoadedFunction function =
+                        modules.load(attempt.request().getCode()).function();
+                return () ->
+                        PrefixSharing.startAfresh(attempt, new PrefixSharing.Runner(function, this, Supplier::get));
             } catch (InvalidModuleException _) {
                 return () -> Step.Abandoned.CANCELLED;
             }

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.OptionalLong;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.driftwood.cluster.load.AdmissionController;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -154,7 +154,8 @@ public final class InvocationAdmission {
     }
 
     private long writeLimit() {
-        return Math.ceilDiv(MOST_DELAY_OVER_WRITES.toNanos(), Math.max(1, schedulingDelay().toNanos()));
+        return Math.ceilDiv(
+                MOST_DELAY_OVER_WRITES.toNanos(), Math.max(1, schedulingDelay().toNanos()));
     }
 
     /** Whether so many of the flow's calls are unfinished that one more should show its cost before it is accepted. */
@@ -231,7 +232,12 @@ public final class InvocationAdmission {
     }
 
     private void expectAtLeast(String code, double writes) {
-        usualCosts.asMap().merge(code, new UsualCost(writes, 0), (usual, _) -> new UsualCost(Math.max(usual.writes(), writes), usual.cpuMicros()));
+        usualCosts
+                .asMap()
+                .merge(
+                        code,
+                        new UsualCost(writes, 0),
+                        (usual, _) -> new UsualCost(Math.max(usual.writes(), writes), usual.cpuMicros()));
     }
 
     /** What recent invocations of the module with this hash computed, or zero if this node has seen none end. */

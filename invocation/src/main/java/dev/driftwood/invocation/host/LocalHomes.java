@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.LinkedHashMap;
 import dev.driftwood.cluster.consensus.Groups;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Replica;
@@ -11,6 +10,7 @@ import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.wire.Numbers;
 import dev.driftwood.invocation.wire.WireNumber;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 

@@ -1,12 +1,12 @@
 package dev.driftwood.invocation.host;
 
 import dev.driftwood.cluster.load.Flow;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import dev.driftwood.invocation.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**

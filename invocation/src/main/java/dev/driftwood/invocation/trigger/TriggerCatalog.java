@@ -96,7 +96,8 @@ public final class TriggerCatalog {
     }
 
     private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {
-        return Subscriptions.latestOfEachName(entriesOf(name, transaction)).stream().findFirst();
+        return Subscriptions.latestOfEachName(entriesOf(name, transaction)).stream()
+                .findFirst();
     }
 
     private static List<Entry<Subscription>> entriesOf(String name, Transaction transaction) {
@@ -121,14 +122,17 @@ public final class TriggerCatalog {
     /** Returns once no node would queue or send another event for it, and says whether there was such a trigger. */
     public boolean delete(String name, Predicate<Trigger> mayDelete) {
         var existed = new AtomicBoolean();
-        catalog.change(Deadline.after(CHANGE_PATIENCE), transaction -> existed.compareAndSet(false, remove(transaction, name, mayDelete)));
+        catalog.change(
+                Deadline.after(CHANGE_PATIENCE),
+                transaction -> existed.compareAndSet(false, remove(transaction, name, mayDelete)));
         // This may be the repeat of a call that removed the entry a moment ago and was cut off.
         catalog.awaitOldLeases();
         return existed.get();
     }
 
     static boolean remove(Transaction transaction, String name, Predicate<Trigger> mayDelete) {
-        boolean isFound = find(transaction, name).map(Trigger::of).filter(mayDelete).isPresent();
+        boolean isFound =
+                find(transaction, name).map(Trigger::of).filter(mayDelete).isPresent();
         if (isFound) {
             removeAllBut(Optional.empty(), name, transaction);
         }

@@ -46,7 +46,10 @@ class CountedWritesTest {
         Attempt attempt = Attempt.begin(
                 new Send(homes, REQUEST, () -> Duration.ZERO).acceptFirst().orElseThrow(), HERE);
         for (Answer answer : List.of(
-                new Answer.ConditionFailed(), new Answer.Missing(), new Answer.Written(1, 0), new Answer.ConditionFailed())) {
+                new Answer.ConditionFailed(),
+                new Answer.Missing(),
+                new Answer.Written(1, 0),
+                new Answer.ConditionFailed())) {
             var _ = attempt.history().answer(() -> answer);
         }
 
@@ -82,7 +85,8 @@ class CountedWritesTest {
         Workers workers = (_, _) -> {
             now += eachTurn.toNanos();
             return turns++ < writes
-                    ? new Heap(0, Duration.ZERO).at(new Effect.Write("test/key", ByteString.EMPTY, new Condition.Always()))
+                    ? new Heap(0, Duration.ZERO)
+                            .at(new Effect.Write("test/key", ByteString.EMPTY, new Condition.Always()))
                     : new Step.Finished(new Outcome.Succeeded("", ""), new Usage(Duration.ZERO, 0, 0, List.of()));
         };
         var session = (ContinuationCopier.Session) Proxy.newProxyInstance(

@@ -39,7 +39,8 @@ abstract class ReviewedHome implements GroupCalls, Replica, Recovery.Runner {
         return recoveryOf(HOME, breaker, store, bootedAt, startedAt);
     }
 
-    Recovery recoveryOf(ShardId home, ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
+    Recovery recoveryOf(
+            ShardId home, ShardCircuitBreaker breaker, ObjectCalls store, Instant bootedAt, Instant startedAt) {
         return new Recovery(
                 home,
                 new Recovery.Surroundings(

@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.home;
 
-import dev.driftwood.cluster.map.HashRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.liveness.ShardCircuitBreaker;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Recipient;
 import dev.driftwood.cluster.map.ShardId;

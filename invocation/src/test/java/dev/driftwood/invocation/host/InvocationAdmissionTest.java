@@ -1,6 +1,5 @@
 package dev.driftwood.invocation.host;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.load.AdmissionController;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -60,7 +60,9 @@ class InvocationAdmissionTest {
         schedulingDelay = Duration.ofMillis(2);
         learn(3000);
 
-        assertThat(IntStream.range(0, 100).filter(_ -> runsAfterATrial(2))).as("cheap calls that ran").hasSize(100);
+        assertThat(IntStream.range(0, 100).filter(_ -> runsAfterATrial(2)))
+                .as("cheap calls that ran")
+                .hasSize(100);
         assertThat(dryRuns).isBetween(1, 20);
     }
 
@@ -92,7 +94,9 @@ class InvocationAdmissionTest {
     private boolean runsAfterATrial(int writes) {
         now += Duration.ofSeconds(1).toNanos();
         writesOfTheCall = writes;
-        boolean isAdmitted = trials.admit(request("photos/any"), false).getNow(Optional.empty()).isPresent();
+        boolean isAdmitted = trials.admit(request("photos/any"), false)
+                .getNow(Optional.empty())
+                .isPresent();
         if (isAdmitted) {
             learn(writes);
         }

@@ -94,7 +94,9 @@ class TriggerCatalogTest {
         groups.reviveEmpty();
         var draft = new Draft("box/", "f", "again", Optional.of("key"));
         groups.onANewNode()
-                .change(Deadline.after(Duration.ofMinutes(1)), transaction -> triggers.put(transaction, name, draft, _ -> true));
+                .change(
+                        Deadline.after(Duration.ofMinutes(1)),
+                        transaction -> triggers.put(transaction, name, draft, _ -> true));
     }
 
     private PutResult put(String name, String key, String arguments) {

@@ -53,7 +53,8 @@ class OutlastedVersionsTest {
 
         victims.forEach(name -> cluster.nodes().node(name).kill());
         var arguments = Map.of("source", source, "first", first, "gate", gate, "second", dead);
-        await().atMost(PATIENCE).until(() -> client.submitAs(id, "gated-copy", arguments).status() == 202);
+        await().atMost(PATIENCE)
+                .until(() -> client.submitAs(id, "gated-copy", arguments).status() == 202);
         await().atMost(PATIENCE).until(() -> client.get(first).ok());
         Retrying.untilOk(PATIENCE, () -> client.put(gate, ""));
         Retrying.untilOk(PATIENCE, () -> client.put(source, "new\n"));

@@ -1,16 +1,16 @@
 package dev.driftwood.store.outbox;
 
 import dev.driftwood.cluster.consensus.Era;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.driftwood.store.catalog.Section;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.catalog.Snapshot;
 import dev.driftwood.store.wire.Subscription;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /** Finds subscriptions in a copy of the catalog, and decodes them only when that copy has changed. Thread-safe. */
 public final class Subscriptions {

@@ -78,7 +78,9 @@ final class Clockwork implements Chore.Round {
                 .setFrom(reading)
                 .setElapsedMillis(elapsed.toMillis())
                 .setKeepReplacedMillis(
-                        collectsVersions ? node.settings().keepReplaced().plus(period).toMillis() : Long.MAX_VALUE)
+                        collectsVersions
+                                ? node.settings().keepReplaced().plus(period).toMillis()
+                                : Long.MAX_VALUE)
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.
@@ -100,6 +102,7 @@ final class Clockwork implements Chore.Round {
 
     /** Only a voter's lack of room matters, since a newcomer without room is sent away. */
     private boolean isVoter() {
-        return shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self())).orElse(false);
+        return shards.readHere(shard, (_, context) -> context.roster().voters().contains(node.self()))
+                .orElse(false);
     }
 }

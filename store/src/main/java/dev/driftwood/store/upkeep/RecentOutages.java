@@ -49,7 +49,8 @@ final class RecentOutages implements Chore.Round {
 
     /** A brief outage adds no more than its own length where versions are kept only briefly. */
     synchronized boolean areOver() {
-        long aftermath = Math.min(TIME_TO_CATCH_UP.toNanos(), Math.max(keepReplaced.toNanos(), calmSince - troubledSince));
+        long aftermath =
+                Math.min(TIME_TO_CATCH_UP.toNanos(), Math.max(keepReplaced.toNanos(), calmSince - troubledSince));
         return isWatching() && lookedAt - calmSince >= aftermath;
     }
 

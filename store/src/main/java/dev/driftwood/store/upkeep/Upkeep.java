@@ -81,7 +81,9 @@ public final class Upkeep implements Losses, AutoCloseable {
         this.fetcher = new Fetcher(node, puller, meters);
         // A node without replicas collects nothing, and so need not ask.
         this.outages = new RecentOutages(
-                () -> crews.isEmpty() || node.mayAnyShardBeDown().getAsBoolean(), node.settings().keepReplaced(), System::nanoTime);
+                () -> crews.isEmpty() || node.mayAnyShardBeDown().getAsBoolean(),
+                node.settings().keepReplaced(),
+                System::nanoTime);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
