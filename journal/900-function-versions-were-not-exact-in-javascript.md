@@ -15,7 +15,7 @@ It now begins where the era's objects' versions do (`Era.versionAt`). Before the
 
 ## Test
 
-`FunctionCatalogTest.aFunctionsVersionsRiseThroughRevivalsAndStayExactInJavaScript` was seen to fail without the fix.
+`FunctionCatalogTest.aFunctionsVersionsRiseThroughRevivalsAndStayExactInJavaScript` was seen to fail without the fix. On real nodes, a deployment after a revival then had the version 475557590000000.
 
 ## Cost
 

@@ -23,7 +23,11 @@ only the map's group may be taken, since a parent would let go of its child's ke
 In `RetiredCopiesTest`: `aNewcomerThatHasMoreThanTheRetiredCopiesKeepsIt`, `aRunningNodeThatFailsToSayWhatItHasIsNotTakenToHaveNothing`, `aChildIsNotBornAgainFromAnOldParentWhileItsOwnHolderMayReturn` and
 `noCopyIsTakenWhileANodeIsSilentThatNobodyHasGivenUp`. Each was seen to fail without the fix.
 
+With the fix, five real nodes were restored from staggered backups. All waited until the last was trusted, and the other four then retired. After two calls of `revive` all 40 objects from before the backups were read.
+
 ## Cost
 
 One more call to each storage node. Such a revival now waits for a node that is down until it is lost or named, and for one that waits for its witnesses until it is trusted or stopped.
-A newcomer may lack object files, which then have to come from the retired holders' disks.
+A newcomer may lack object files, which then have to come from the retired holders' disks. That was not staged.
+
+While the map's group is down, a named node that is silent is taken for gone, as the operator has said. Its copy is passed over, even if it has just revived that group and told nobody. So keep the named nodes running.
