@@ -29,3 +29,7 @@ In `SlowDisksTest`, `evenIfEachVoteThatMustBeSyncedTakesSixSeconds` and `aSoundL
 ## Cost
 
 A shard that needs a slow follower replaces a paused or cut-off leader up to 4 s later. A split vote beside a stalled disk can cost 10 s.
+
+## What was tried against it
+
+A second reader checked that no read or commit relies on the time of a follower's last answer, which a leader now moves on for a slow follower. The later election timer [overrode that of a starved follower](981-a-slow-disk-made-a-starved-follower-impatient.md).

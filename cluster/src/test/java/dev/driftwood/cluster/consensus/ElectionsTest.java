@@ -9,6 +9,7 @@ import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.transport.Lags;
 import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,7 +74,9 @@ class ElectionsTest {
             var wasToldToStand = new AtomicBoolean();
             slowDownRehearsals(cluster.node(1), isSlow, offers);
             cluster.node(1).tap(Raft.MESSAGE, (request, caller, node) -> {
-                wasToldToStand.compareAndSet(false, request.getKind() == Envelope.Kind.TAKE_OVER);
+                // A busy machine can make a leader unwell, and then it rightly does not wait.
+                TestCluster.Node sender = cluster.node(caller.node().equals(cluster.node(0).id()) ? 0 : 2);
+                wasToldToStand.compareAndSet(false, request.getKind() == Envelope.Kind.TAKE_OVER && !isUnwell(sender));
                 return node.handle(request, caller);
             });
 
@@ -98,6 +101,25 @@ class ElectionsTest {
 
             cluster.runUntil(() -> !cluster.node(0).leads());
         }
+    }
+
+    /** Its own lag is part of the time that a rehearsal seems to take. */
+    @Test
+    void andASwampedOneWaitsForNoRehearsal() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            slowDownRehearsals(cluster.node(1), new AtomicBoolean(true), new AtomicInteger());
+            slowDownRehearsals(cluster.node(2), new AtomicBoolean(true), new AtomicInteger());
+
+            cluster.runUntil(() -> {
+                Lags.swamp(cluster.node(0).transport());
+                return cluster.node(1).leads() || cluster.node(2).leads();
+            });
+        }
+    }
+
+    private static boolean isUnwell(TestCluster.Node node) {
+        return node.transport().lag().hasBeenSwamped() || node.transport().isFlapping();
     }
 
     private static void slowDownRehearsals(TestCluster.Node voter, AtomicBoolean isSlow, AtomicInteger rehearsals) {

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Request;
 import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lags;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.server.RaftServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +128,32 @@ class SlowDisksTest {
             assertThat(keptItsLead || leader.transport().ownDisk().hasBeenSlow())
                     .as("it kept its lead, unless the real disk has been slow")
                     .isTrue();
+        }
+    }
+
+    /** Its leader may rest for as long as a slow disk alone is allowed. */
+    @Test
+    void aSlowDiskDoesNotShortenThePatienceOfAStarvedFollower() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node follower = cluster.node(1);
+            slowDown(follower);
+            cluster.runUntil(() -> follower.transport().ownDisk().isSlow());
+            RaftServer.Division server = Gates.serverOf(follower.replica().orElseThrow());
+            var isPatient = new AtomicBoolean();
+            follower.tap(Raft.MESSAGE, (request, caller, node) -> {
+                Envelope reply = node.handle(request, caller);
+                RoleInfoProto role = server.getInfo().getRoleInfoProto();
+                long untilTimerStarts = -role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
+                isPatient.compareAndSet(false, untilTimerStarts > 5000);
+                return reply;
+            });
+
+            cluster.runUntil(() -> {
+                Lags.starve(follower.transport());
+                cluster.node(0).save("so that it hears from its leader");
+                return isPatient.get();
+            });
         }
     }
 

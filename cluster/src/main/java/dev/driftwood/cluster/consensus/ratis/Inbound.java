@@ -176,9 +176,10 @@ final class Inbound {
             if (host.liveness().isStarved(host.self()) && appended.getResult() != AppendResult.NOT_LEADER) {
                 // Its leader may now leave it alone for a while, and an election would cost more than it has.
                 Hush.restartElectionTimer(division, Cadence.STARVED_INTERVAL.multipliedBy(2));
+            } else if (appended.getResult() == AppendResult.SUCCESS) {
+                standing.allowForOwnDisk();
             }
             if (appended.getResult() == AppendResult.SUCCESS) {
-                standing.allowForOwnDisk();
                 // A heartbeat's reply acknowledges earlier entries too.
                 long previous =
                         request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;

@@ -60,13 +60,10 @@ record Reconciler(ReplicaHost host, LocalReplica replica, Group plan) {
         return host.shunsLeading() || replica.isDamaged();
     }
 
-    /** A leader that can still serve its group waits for a moment at which the election will be quick. */
+    /** A leader that is well waits for a moment at which the election will be quick. A swamped one would time its own lag. */
     private boolean isTimeToHandOver(NodeId successor, Roster roster) {
-        boolean cannotServe = host.cannotLead()
+        return host.isUnwell()
                 || replica.isDamaged()
-                || host.transport().isFlapping()
-                || host.liveness().isStarved(host.self());
-        return cannotServe
                 || (!plan.wanted().contains(host.self()) && replica.rehearsal().hasKeptALeaverWaiting(replica.term()))
                 || replica.rehearsal().succeeds(successor, roster);
     }
