@@ -33,7 +33,7 @@ every promise when it was run once more without the fix, with 19.8 s, so these r
 
 ## Cost
 
-On such a shard, invocations fail as `timed_out` that might have finished, even after writing, and calls that would only read it are refused too. That lasts for up to 10 s after the disks have recovered.
+On such a shard, invocations fail as `timed_out` that might have finished, even after writing, and calls that would only read it are refused too. That lasts [until a quick commit](982-recovered-disks-still-failed-invocations.md), or for up to 10 s after the disks have recovered.
 In the two runs of one schedule, 54 timed out with the fix and 16 without.
 
 ## What was tried against it

@@ -10,10 +10,14 @@ import java.util.function.LongSupplier;
  * Tells which groups keep taking seconds for a commit, by this node's own commands. Thread-safe, and never blocks.
  *
  * <p>A stall makes many commits slow at once, and is over when they end. So it takes a slow commit that began after another had ended.
+ * A quick one shows that the disks have recovered, and accepted invocations must not then be given up on.
  */
 public final class SlowCommits {
     /** Ending an invocation takes three commits after the one that is under way, and has 12 s. */
     private static final long SLOW_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A disk that is slow, and only relieved of new calls, takes several times this long. */
+    private static final long QUICK_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A group that has been relieved of new work looks well for that very reason. */
     private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -44,6 +48,8 @@ public final class SlowCommits {
                                     known.firstEndedAt(),
                                     now,
                                     known.persists() || sentAtNanos - known.firstEndedAt() >= 0));
+        } else if (now - sentAtNanos < QUICK_NANOS) {
+            spells.computeIfPresent(group, (_, known) -> new Spell(known.firstEndedAt(), known.lastEndedAt(), false));
         }
     }
 

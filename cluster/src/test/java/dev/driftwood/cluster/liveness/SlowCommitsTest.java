@@ -36,6 +36,18 @@ class SlowCommitsTest {
         assertThat(commits.persistIn(SHARD)).isFalse();
     }
 
+    @Test
+    void aQuickCommitClearsItsGroupAtOnceAndOneMoreSlowOneMarksItAgain() {
+        commit(0, 4);
+        commit(4, 8);
+
+        commit(9, 9);
+        assertThat(commits.persistIn(SHARD)).isFalse();
+
+        commit(9, 12);
+        assertThat(commits.persistIn(SHARD)).isTrue();
+    }
+
     private void commit(int fromSecond, int toSecond) {
         now = Duration.ofSeconds(toSecond).toNanos();
         commits.note(SHARD, Duration.ofSeconds(fromSecond).toNanos());

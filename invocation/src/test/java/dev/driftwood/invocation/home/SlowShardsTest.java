@@ -271,6 +271,29 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     @Test
+    void oneThatWasBlockedBySlowCommitsIsRunAgainOnceTheyAreQuick() throws Exception {
+        blockWhileCommitsAreSlowFor(Duration.ofSeconds(6));
+
+        assertThat(entry().getAttempts()).isGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "An invocation that has written can fail on saturated disks", with = "a second attempt")
+    void evenIfThatTakesTenSeconds() throws Exception {
+        blockWhileCommitsAreSlowFor(Duration.ofSeconds(10));
+
+        assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
+    }
+
+    private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
+        acceptAndBlock();
+        stepOfAnEnding = Duration.ofSeconds(3);
+        reviewUntil(time);
+        stepOfAnEnding = Duration.ZERO;
+        reviewUntil(time.plusSeconds(10));
+    }
+
+    @Test
     void newWorkIsTurnedAwayFromSlowDisksOnlyOnceTheirCommitsTakeSeconds() {
         var written = new KeyHash(InvocationIds.homeOf("id").value() + 1);
         assertThat(breaker.isOpen(written)).isFalse();
