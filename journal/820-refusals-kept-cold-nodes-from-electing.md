@@ -24,3 +24,7 @@ In the short campaign, refusals fell to about 200 a second. The nodes were ready
 
 For about a minute after a start, a refusal in a flood can take 2 s, during which its client cannot try another node. Held refusals may take a sixteenth of the memory for invocations.
 A node that is catching up can notice a new leader 0.4 s later.
+
+## What was tried against it
+
+A second reader checked that a refusal is held only after it has given back its place in the slow start, and that triggers are not held. A cluster that starts without functions is not cold once it is ready.

@@ -21,3 +21,7 @@ While a cold node lags by 100 ms or more, it has only four calls unfinished, of 
 ## Cost
 
 More 429s in the first minute on crowded cores. Calls that wait for one lock show no lag, so [that case](580-new-calls-competed-with-those-from-before-a-restart.md) is still open.
+
+## What was tried against it
+
+A second reader checked that a new cluster is spared, since a node that finds no functions skips its slow start. Calls that are stuck at a dead shard do count among the four, for at least 10 s, but only while the node lags for another reason.

@@ -19,3 +19,7 @@ That one line is dropped. Whoever opens the replica reports the cause, and still
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader followed each way out of a failed opening. Damage and a full disk end in a warning with the cause, and anything else stops the node with an error.

@@ -20,3 +20,7 @@ The packets of a whole `moof` are known, so a cut shows in them already. It is a
 ## Cost
 
 None that we saw. Such a clip that is also padded with zeros is still refused, since it is just like a copy that was interrupted within the `moof`.
+
+## What was tried against it
+
+A second reader cut seven kinds of fragmented clip after each `moof`, and added nothing, zeros or other bytes. All 150 were refused, and the whole clips passed.

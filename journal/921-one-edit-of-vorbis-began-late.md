@@ -19,3 +19,7 @@ We follow that edit ourselves, as we do [several](464-edited-sound-was-cut-at-wh
 ## Cost
 
 The index of such a clip is read twice.
+
+## What was tried against it
+
+A second reader tried whole, delayed, trimmed and cut clips, late starts, and an edit longer than its sound. None fared worse than before. Vorbis in an MP4 whose last 2,000 bytes are zeros passes, as it did before.

@@ -19,3 +19,7 @@ The sizes that mean "unknown" in a plain WAV do so in RF64 too, and so do those 
 ## Cost
 
 An RF64 file of 2 to 4 GiB that is cut short passes, as a plain WAV of that size does.
+
+## What was tried against it
+
+A second reader only read it, and found nothing beyond the cost above.

@@ -21,3 +21,7 @@ Two of those files are still refused, and 11 of 960 with random filler, as befor
 ## Cost
 
 None that we saw. Of 3,000 JPEGs with one byte garbled, just as many pass as before.
+
+## What was tried against it
+
+A second reader only read it, and found nothing.
