@@ -75,7 +75,8 @@ class ElectionsTest {
             slowDownRehearsals(cluster.node(1), isSlow, offers);
             cluster.node(1).tap(Raft.MESSAGE, (request, caller, node) -> {
                 // A busy machine can make a leader unwell, and then it rightly does not wait.
-                TestCluster.Node sender = cluster.node(caller.node().equals(cluster.node(0).id()) ? 0 : 2);
+                TestCluster.Node sender =
+                        cluster.node(caller.node().equals(cluster.node(0).id()) ? 0 : 2);
                 wasToldToStand.compareAndSet(false, request.getKind() == Envelope.Kind.TAKE_OVER && !isUnwell(sender));
                 return node.handle(request, caller);
             });
