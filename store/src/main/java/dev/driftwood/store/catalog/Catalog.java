@@ -123,6 +123,8 @@ public final class Catalog {
      */
     public <R> R change(Deadline deadline, Function<Transaction, R> body) {
         boolean mayHaveCommitted = false;
+        // A try that won at the last moment could not be published, and would leave in doubt what can still be refused.
+        Deadline lastTry = Deadline.after(deadline.remaining().multipliedBy(2).dividedBy(3));
         try {
             do {
                 Transaction transaction = begin(deadline);
@@ -139,7 +141,7 @@ public final class Catalog {
                 } catch (OutcomeUnknown _) {
                     mayHaveCommitted = true;
                 }
-            } while (deadline.pause(pauseAfterConflict()));
+            } while ((mayHaveCommitted ? deadline : lastTry).pause(pauseAfterConflict()));
             throw new NotApplied("other changes kept getting in first");
         } catch (NotApplied e) {
             throw failure(e, mayHaveCommitted);

@@ -123,6 +123,25 @@ class CatalogTest {
     }
 
     @Test
+    void aChangeThatLosesToOthersUntilItIsTooLateToPublishIsRefusedAndNotLeftInDoubt() {
+        Node rival = new Node();
+        Node withSlowMirrors = new Node().reaching(List.of(Quorums.PRIMARY));
+        Deadline deadline = Deadline.after(Duration.ofSeconds(2));
+        var hasLost = new AtomicBoolean();
+
+        assertThatThrownBy(() -> withSlowMirrors.catalog.change(deadline, transaction -> {
+                    if (!hasLost.getAndSet(true)) {
+                        rival.put("contested", 1);
+                        deadline.await(() -> deadline.remaining().toMillis() < 500);
+                    }
+                    return transaction.put(NUMBERS, "contested", Int64Value.of(2));
+                }))
+                .isInstanceOf(StoreException.Unavailable.class);
+
+        assertThat(new Node().get("contested", patiently())).hasValue(1L);
+    }
+
+    @Test
     void aNodeThatIsCutOffStopsUsingAnEntryBeforeItsRemovalReturns() {
         Node writer = new Node();
         Node cutOff = new Node();
