@@ -14,7 +14,9 @@ An attempt that can never get its memory just stops, and its home starts another
 
 ## Test
 
-`RetriesAfterAnOutageTest.oneWhoseAttemptsAllVanishIsToldThatItMayNeedMoreMemory` fails without the fix.
+`RetriesAfterAnOutageTest.oneWhoseAttemptsAllVanishIsToldThatItMayNeedMoreMemory` fails without the fix. On three real nodes, that call now gets the new message.
+
+The first report also had the function refused as `overloaded` after two such calls. That did not happen here: each was followed by small calls that succeeded, and no refusal was counted. Its cause is not known.
 
 ## Cost
 
