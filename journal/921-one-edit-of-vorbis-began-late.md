@@ -22,4 +22,4 @@ The index of such a clip is read twice.
 
 ## What was tried against it
 
-A second reader tried whole, delayed, trimmed and cut clips, late starts, and an edit longer than its sound. None fared worse than before. Vorbis in an MP4 whose last 2,000 bytes are zeros passes, as it did before.
+A second reader tried whole, delayed, trimmed and cut clips, late starts, and an edit longer than its sound. None fared worse than before. But [one that ended in zeros](983-an-mp4-passed-with-a-tail-of-zeros.md) passed, as it had before.

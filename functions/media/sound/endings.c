@@ -61,3 +61,23 @@ static bool is_cut_ogg(container *file) {
 bool is_cut_short(container *file) {
   return container_is(file, "wav") ? is_cut_wav(file) : container_is(file, "ogg") && is_cut_ogg(file);
 }
+
+// A packet of true silence is shorter than this, unless it is padded to a constant bit rate. Then it seldom begins with a zero.
+enum { SUSPICIOUS_ZERO_BYTES = 8 };
+
+static bool begins_with_zeros(const uint8_t *packet, int size) {
+  return size >= SUSPICIOUS_ZERO_BYTES && memcmp(packet, (uint8_t[SUSPICIOUS_ZERO_BYTES]){0}, SUSPICIOUS_ZERO_BYTES) == 0;
+}
+
+bool is_lost_to_zeros(container *file, const AVPacket *packet) {
+  enum AVCodecID codec = file->track->codecpar->codec_id;
+  if (codec != AV_CODEC_ID_VORBIS && codec != AV_CODEC_ID_OPUS) return false;
+  if (!begins_with_zeros(packet->data, packet->size) || !container_is(file, "mov")) return false;
+  const AVIndexEntry *last = avformat_index_get_entry(file->track, avformat_index_get_entries_count(file->track) - 1);
+  if (last == NULL || last->pos < 0) return false;
+  uint8_t start[SUSPICIOUS_ZERO_BYTES];
+  int64_t demuxers_position = file->source.position;
+  container_peek(file, av_sat_add64(file->stream.start, last->pos), start, sizeof start);
+  file->source.position = demuxers_position;
+  return begins_with_zeros(start, sizeof start);
+}

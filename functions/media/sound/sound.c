@@ -95,6 +95,7 @@ static bool read_packet(sound *self) {
                     : container_is(&self->file, "ogg") ? continuity_read(&self->continuity, &self->file, self->packet)
                                                        : container_read(&self->file, self->packet);
   if (!has_packet) return false;
+  if (is_lost_to_zeros(&self->file, self->packet)) reader_fail_truncated(&self->file.source);
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
   if (self->packet->pts != AV_NOPTS_VALUE) self->packets_end = av_sat_add64(self->packet->pts, self->packet->duration);

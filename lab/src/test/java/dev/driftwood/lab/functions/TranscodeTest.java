@@ -321,6 +321,25 @@ class TranscodeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"libvorbis", "libopus"})
+    void anMp4WhoseSoundRunsIntoZerosFails(String codec) {
+        bench.ffmpeg("-i tune.wav -t 4 -movflags faststart -c:a " + codec + " whole.mp4");
+        bench.derive("whole.mp4", "zeroed", file -> Forgery.zeroedFrom(file, file.length * 3 / 4));
+
+        bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'")
+                .assertFailedWithoutWriting("bad_media", "truncated");
+        assertThat(transcode("zeroed", "'output': 'b/out.mp3', 'length_ms': 1000")).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"libvorbis", "libvorbis -b:a 128k -minrate 128k -maxrate 128k", "libopus -vbr off"})
+    void butTrueSilenceDoesNot(String codec) {
+        bench.ffmpeg("-f lavfi -i anullsrc=d=2 -movflags faststart -c:a " + codec + " silent.mp4");
+
+        assertThat(transcode("silent.mp4", "'output': 'b/out.mp3'")).isBetween(1980L, 2020L);
+    }
+
     @Test
     void oneEditOfVorbisBeginsAtItsOwnSample() {
         bench.ffmpeg("-i tune.wav -t 4 -c:a libvorbis whole.mp4");
