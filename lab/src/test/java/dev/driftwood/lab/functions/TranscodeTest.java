@@ -329,7 +329,8 @@ class TranscodeTest {
 
         bench.run("transcode", "'source': 'b/zeroed', 'output': 'b/out.mp3'")
                 .assertFailedWithoutWriting("bad_media", "truncated");
-        assertThat(transcode("zeroed", "'output': 'b/out.mp3', 'length_ms': 1000")).isEqualTo(1000);
+        assertThat(transcode("zeroed", "'output': 'b/out.mp3', 'length_ms': 1000"))
+                .isEqualTo(1000);
     }
 
     @ParameterizedTest
