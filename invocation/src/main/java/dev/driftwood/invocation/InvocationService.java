@@ -17,6 +17,7 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
+import dev.driftwood.invocation.attempt.WriteGate;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
@@ -42,6 +43,7 @@ import dev.driftwood.invocation.host.Shipping;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.Tasks;
 import dev.driftwood.invocation.host.WorkerPool;
+import dev.driftwood.invocation.host.WriteNews;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.Lodgings;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -185,6 +187,7 @@ public final class InvocationService implements AutoCloseable {
                 workers,
                 () -> workers.waitFor(true),
                 System::nanoTime);
+        WriteGate writeGate = WriteNews.gateOn(transport);
         var handler = new EffectHandler(
                 placement,
                 shipping,
@@ -192,10 +195,11 @@ public final class InvocationService implements AutoCloseable {
                 store,
                 commits,
                 dryRun,
+                writeGate,
                 new Forks(tasks),
                 reuse,
                 new CapturedOutputs(drafts));
-        reports = new Reports(transport, cluster.maps(), claims, tasks, workers);
+        reports = new Reports(transport, cluster.maps(), claims, tasks, workers, writeGate);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,
