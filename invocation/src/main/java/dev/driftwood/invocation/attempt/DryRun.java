@@ -61,7 +61,8 @@ public record DryRun(
         }
         long endsAt = nanoTime.getAsLong() + TIME_LIMIT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
-            var run = new Run(attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy(), workers);
+            var run = new Run(
+                    attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy(), workers);
             attempt.heldWrite().ifPresent(run.overlay::apply);
             var _ = run.toItsEnd(session.copy(rest));
         } catch (Superseded | StoreException _) {
@@ -74,7 +75,11 @@ public record DryRun(
         long endsAt = nanoTime.getAsLong() + TIME_TO_COUNT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
             var run = new Run(
-                    attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt), workers);
+                    attempt,
+                    session,
+                    new WriteOverlay(store),
+                    writes -> writes >= limit || isOver(attempt, endsAt),
+                    workers);
             var _ = run.toItsEnd(workers.run(attempt, session.starter()));
             return OptionalLong.of(run.writes);
         } catch (Superseded | StoreException | ShardUnavailable _) {
@@ -118,7 +123,12 @@ public record DryRun(
         private final Workers turns;
         private long writes;
 
-        Run(Attempt attempt, ContinuationCopier.Session session, WriteOverlay overlay, LongPredicate mustStopAfter, Workers turns) {
+        Run(
+                Attempt attempt,
+                ContinuationCopier.Session session,
+                WriteOverlay overlay,
+                LongPredicate mustStopAfter,
+                Workers turns) {
             this.attempt = attempt;
             this.session = session;
             this.overlay = overlay;
