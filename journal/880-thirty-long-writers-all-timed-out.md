@@ -28,7 +28,7 @@ Only a budget for the whole cluster could prevent that, and one was not built. N
 
 ## Test
 
-`WriteGateTest` and `WriteBudgetTest`. `WriteBudgetTest.nodesThatShareTheirCoresBeginNoMoreThanTheyCanEndTogether` is expected to fail, and is only a model.
+`WriteGateTest` and `WriteBudgetTest`. With the gate letting everything through, seven of the ten cases of the first fail. `WriteBudgetTest.nodesThatShareTheirCoresBeginNoMoreThanTheyCanEndTogether` is expected to fail, and is only a model.
 
 The first reproduction could not be repeated on eight free cores. These runs had four nodes on six cores that other work shared, with the C1 compiler only, and one call of 100 writes alone took 5 to 7 s.
 Some are from before the last changes.
