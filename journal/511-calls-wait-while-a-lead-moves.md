@@ -24,6 +24,7 @@ commits, so some message between them is on the path of a write, and it may be d
 
 `ElectionsTest.aLeadStaysWhereItIsWhileItsSuccessorWouldBeSlowToBeElected` fails without the fix. `butALeaderThatHasToLeaveDoesSoInTheEnd` has the other side.
 `aWriteIsOnTimeWhileTheLeadMovesToASuccessorWhoseElectionIsSlow` holds the votes back after a good rehearsal, and is still expected to fail.
+On saturated cores, [many hand-overs still time out](824-campaigns-on-eight-shared-cores.md).
 
 ## Cost
 

@@ -19,6 +19,7 @@ A cold node sends 20 refusals a second at once, and holds the rest back for up t
 `RefusalPaceTest` has the rule. No test covers the line in `Invocations` that applies it, or the longer pause.
 
 In the short campaign, refusals fell to about 200 a second. The nodes were ready 14 s after they listened, and 17 s after a second power cut that followed at once. Without the fix that took 23 s. Each side ran once, on a busy host.
+That run still broke ANSWER and FINISHED, for one invocation, and ISOLATED. With [822](822-cold-nodes-accepted-more-than-they-could-finish.md) too, seed 526 then kept every promise.
 
 ## Cost
 

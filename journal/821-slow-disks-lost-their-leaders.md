@@ -24,7 +24,9 @@ and would have every quick disk sync in small steps, one after the other. That w
 
 ## Test
 
-In `SlowDisksTest`, `evenIfEachVoteThatMustBeSyncedTakesSixSeconds` and `aSoundLeaderKeepsItsLeadWhileSlowFollowersTakeLongerThanItsCallsLast` fail without the fix. The voter's longer wait for its round has no test of its own.
+In `SlowDisksTest`, `evenIfEachVoteThatMustBeSyncedTakesSixSeconds` and `aSoundLeaderKeepsItsLeadWhileSlowFollowersTakeLongerThanItsCallsLast` fail without the fix. The voter's longer wait for its round has no test of its own, and nor has the later timer.
+
+Run again, the campaign had no silent shard, and no client's outcome took over 22 s. [Five triggers were late](824-campaigns-on-eight-shared-cores.md).
 
 ## Cost
 

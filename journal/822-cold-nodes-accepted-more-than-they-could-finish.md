@@ -1,4 +1,4 @@
-# Cold nodes accepted far more than they could finish
+# Cold nodes accepted far more than they could finish (partly mended)
 
 ## How it showed
 
@@ -16,7 +16,7 @@ While a cold node lags by 100 ms or more, it has only four calls unfinished, of 
 
 ## Test
 
-`BacklogLimiterTest.aColdNodeThatLagsFarTakesFewOfAllFlowsTogetherUntilItHasCaughtUp`, which fails without the fix.
+`BacklogLimiterTest.aColdNodeThatLagsFarTakesFewOfAllFlowsTogetherUntilItHasCaughtUp`, which fails without the fix. Run again, the campaign broke FINISHED 25 times, ANSWER 3 times, and PROGRESS.
 
 ## Cost
 

@@ -14,7 +14,7 @@ That one line is dropped. Whoever opens the replica reports the cause, and still
 
 ## Test
 
-`LoggingTest.aLogThatCannotBeOpenedIsNoErrorSinceItIsMended`, which fails without the fix. `anyOtherFailureInRatisIs` has the other side.
+`LoggingTest.aLogThatCannotBeOpenedIsNoErrorSinceItIsMended`, which fails without the fix. `anyOtherFailureInRatisIs` has the other side. Run again, the campaign discarded three replicas and logged no error.
 
 ## Cost
 
