@@ -8,6 +8,7 @@ import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,16 +25,22 @@ class CollectionInAnOutageTest extends StoreScenario {
         put(new byte[] {1});
         put(new byte[] {2});
         rowsWithBothVersions = rig.log.rows();
-        a.groups().lead();
-        a.store().start();
     }
 
     @Test
     void itIsKeptUntilTheOutageIsOver() {
+        lead(a);
         awaitTicks();
         assertThat(isKept()).isTrue();
 
         rig.isAnotherShardDown = false;
+
+        eventually().until(() -> !isKept());
+    }
+
+    @Test
+    void itIsCollectedInTheEndThoughThatShardNeverReturns() {
+        lead(a);
 
         eventually().until(() -> !isKept());
     }
@@ -45,7 +52,7 @@ class CollectionInAnOutageTest extends StoreScenario {
 
     @Test
     @ExpectedToFail(
-            issue = "A long outage can leave a suspended invocation half done if disks fill or stall",
+            issue = "An outage of two hours, or one with full or stalled disks, can leave a suspended invocation half done",
             with = "it is kept")
     void oneThatWaitingWorkNeedsIsKeptEvenThen() throws Exception {
         withAFollowerNearItsReserve(() -> {
@@ -57,19 +64,30 @@ class CollectionInAnOutageTest extends StoreScenario {
     }
 
     private void withAFollowerNearItsReserve(Runnable test) throws Exception {
+        // This leader ticks as often, but collects nothing by itself.
+        rig.keepReplaced = Duration.ofHours(1);
+        rig.uploadLife = Duration.ofSeconds(1);
+        Node leader = rig.add("r4");
+        rig.keepReplaced = Duration.ofSeconds(1);
         rig.diskReserveBytes = 4 * MIB;
         Node follower = rig.add("r3");
         String disk = follower.objects().toString();
         assumeTrue(run("mount", "-t", "tmpfs", "-o", "size=16m", "small", disk), "mounting needs root");
         try {
             Files.write(follower.objects().resolve("filler"), new byte[10 * MIB]);
-            rig.setRoster(ids(a, b, follower));
+            rig.setRoster(ids(leader, b, follower));
+            lead(leader);
             follower.store().start();
             test.run();
         } finally {
             follower.store().close();
             run("umount", "--lazy", disk);
         }
+    }
+
+    private static void lead(Node node) {
+        node.groups().lead();
+        node.store().start();
     }
 
     private void awaitTicks() {

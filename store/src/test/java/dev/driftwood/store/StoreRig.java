@@ -47,6 +47,8 @@ final class StoreRig implements AutoCloseable {
 
     /** For the nodes that are added from now on. */
     long diskReserveBytes;
+    Duration keepReplaced = Duration.ofSeconds(1);
+    Duration uploadLife = Duration.ofHours(1);
 
     private final Path folder;
     private final List<Node> nodes = new ArrayList<>();
@@ -127,13 +129,12 @@ final class StoreRig implements AutoCloseable {
         var maps = new MapCache(dir);
         var transport = transport(id, maps, meters);
         var groups = log.new View(id);
-        Duration brief = Duration.ofSeconds(1);
         var settings = new StoreSettings(
                 dir.resolve("objects"),
                 128 * MIB,
                 cacheBytes,
-                brief,
-                Duration.ofHours(1),
+                keepReplaced,
+                uploadLife,
                 diskReserveBytes,
                 1000 * MIB,
                 1000 * MIB,

@@ -20,13 +20,16 @@ import java.util.Optional;
  * <p>The leader moves the shard's clock on by one period only after it has watched the same reading for a whole period
  * on its monotonic clock. So the shard's clock may fall behind real time, but never runs ahead of it.
  *
- * <p>Its ticks collect no replaced version until {@link RecentOutages} are over. A holder whose disk is filling then has them
+ * <p>Its ticks keep replaced versions longer until {@link RecentOutages} are over. A holder whose disk is filling then has them
  * collected itself, or the outage of one shard would in time stop the writes of all.
  */
 final class Clockwork implements Chore.Round {
     private static final Duration LONGEST_PERIOD = Duration.ofMinutes(1);
     private static final int PERIODS_PER_LIFE = 4;
     private static final Duration PROPOSAL_PATIENCE = Duration.ofSeconds(5);
+
+    /** A shard may never return, and an overload that looks like an outage may never end. Deletes must free space even so. */
+    private static final int LIVES_IN_AN_OUTAGE = 12;
 
     private final Upkeep.Node node;
     private final Shards shards;
@@ -64,23 +67,21 @@ final class Clockwork implements Chore.Round {
             reading = clock;
             nextTick = Deadline.after(period);
             if (!outages.areOver() && node.shelf().space().isNearTheReserve() && isVoter()) {
-                tick(Duration.ZERO, true);
+                tick(Duration.ZERO, 1);
             }
         }
         if (nextTick.hasPassed() && shards.isLedHere(shard)) {
-            tick(period, outages.areOver());
+            tick(period, outages.areOver() ? 1 : LIVES_IN_AN_OUTAGE);
         }
     }
 
-    private void tick(Duration elapsed, boolean collectsVersions) throws NotApplied, OutcomeUnknown {
+    private void tick(Duration elapsed, int lives) throws NotApplied, OutcomeUnknown {
         // Something stamped with a reading may be up to a period younger than that reading.
         Tick.Builder tick = Tick.newBuilder()
                 .setFrom(reading)
                 .setElapsedMillis(elapsed.toMillis())
                 .setKeepReplacedMillis(
-                        collectsVersions
-                                ? node.settings().keepReplaced().plus(period).toMillis()
-                                : Long.MAX_VALUE)
+                        node.settings().keepReplaced().multipliedBy(lives).plus(period).toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.

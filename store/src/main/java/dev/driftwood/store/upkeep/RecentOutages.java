@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Watches for a shard without a majority, anywhere in the cluster. Work that waits for such a shard starts again when it returns,
- * and must then read the same versions as before, in whichever shards they are. So none is collected until that work has had its time.
+ * and must then read the same versions as before, in whichever shards they are. So they are kept longer until that work has had its time.
  *
  * <p>Whatever this node has not watched, before its start or during a pause, counts as an outage. Thread-safe.
  */
@@ -33,6 +33,11 @@ final class RecentOutages implements Chore.Round {
         this.mayBeUnderWay = mayBeUnderWay;
         this.nanoTime = nanoTime;
         this.keepReplaced = keepReplaced;
+        startOver();
+    }
+
+    /** For a node that has nothing to collect. Its wait for a cluster, or for a replica, was no outage. */
+    synchronized void startOver() {
         lookedAt = nanoTime.getAsLong() - LONGEST_GAP.toNanos();
         troubledSince = nanoTime.getAsLong();
         calmSince = troubledSince;

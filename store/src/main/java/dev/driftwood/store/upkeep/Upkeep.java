@@ -79,9 +79,8 @@ public final class Upkeep implements Losses, AutoCloseable {
         var offers = new FileOffers(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new Fetcher(node, puller, meters);
-        // A node without replicas collects nothing, and so need not ask.
         this.outages = new RecentOutages(
-                () -> crews.isEmpty() || node.mayAnyShardBeDown().getAsBoolean(),
+                node.mayAnyShardBeDown(),
                 node.settings().keepReplaced(),
                 System::nanoTime);
         this.damaged = Count.DAMAGED.in(meters);
@@ -90,7 +89,7 @@ public final class Upkeep implements Losses, AutoCloseable {
                 .register(meters);
         this.nodeChores = List.of(
                 new Chore("store-roll-call", LOOK_INTERVAL, this::matchCrewsToReplicas),
-                new Chore("store-outages", RecentOutages.intervalFor(node.settings()), outages),
+                new Chore("store-outages", RecentOutages.intervalFor(node.settings()), this::watchForOutages),
                 new Chore(
                         "store-scrub",
                         scrubLookInterval(node.settings()),
@@ -108,6 +107,14 @@ public final class Upkeep implements Losses, AutoCloseable {
 
     public void start() {
         nodeChores.forEach(Chore::start);
+    }
+
+    private void watchForOutages() {
+        if (crews.isEmpty()) {
+            outages.startOver();
+        } else {
+            outages.run();
+        }
     }
 
     /** Whether this newcomer has the files that it needs to be a voter. */

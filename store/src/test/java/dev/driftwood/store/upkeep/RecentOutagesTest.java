@@ -49,6 +49,15 @@ class RecentOutagesTest {
         assertThat(secondsUntilOver()).isBetween(60, 62);
     }
 
+    @Test
+    void theWaitForAFirstReplicaIsNone() {
+        outages = keepingVersionsFor(Duration.ofSeconds(2));
+        now += Duration.ofSeconds(40).toNanos();
+        outages.startOver();
+
+        assertThat(secondsUntilOver()).isBetween(2, 4);
+    }
+
     private RecentOutages keepingVersionsFor(Duration kept) {
         return new RecentOutages(() -> isOutage, kept, () -> now);
     }
