@@ -22,3 +22,7 @@ In `SlowShardsTest`, `aHalfThatIsSplitOffAfterARestartCountsFromThatRestart` and
 
 This makes the outcome timely, and not better. Where a restart and a split use up the time, an invocation fails sooner, even if it has made all its writes: home cannot know that without running it. That is the open part of
 [journal 509](509-cold-nodes-end-invocations-late.md). A half with only suspended invocations inherits nothing, and counts from its birth.
+
+## What was tried against it
+
+A second reader read the inheritance for wrong answers, and found none: it copies only times, and only for invocations that both halves' states name. No real split was run.

@@ -20,3 +20,7 @@ While any home has a backlog, the node's breaker remembers when each shard's hol
 ## Cost
 
 A pass over the shards five times a second, for the first seconds of a replica. Holders that are wrongly suspected give an invocation more time, as those of its home do.
+
+## What was tried against it
+
+A second reader read it, and found that a remembered wait can only give an invocation more time.

@@ -21,3 +21,7 @@ seen by a follower that takes the lead soon after, still goes by the clock.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader read it, and found that the new condition only takes invocations out of the backlog, so it fails none sooner.

@@ -22,3 +22,7 @@ The last two cases of `TriggerCatalogTest` were seen to fail without the fix.
 ## Cost
 
 None. A name that is deleted and used again at once is no longer listed twice.
+
+## What was tried against it
+
+A second reader found that every reader of the triggers takes the later entry. By reading, the hidden one still takes a slot and counts towards its key's 32 until the name is replaced or deleted.

@@ -23,3 +23,7 @@ In a run where three heavy calls were refused 3 s earlier, 39 of 100 were still 
 
 A function has one trial at a time at each gateway, and rests for four times as long as a failed one took. Its other calls are refused meanwhile, and so is one that takes over 2 s. Once cheap calls have corrected the estimate, a heavy one
 is accepted, as it is for any function that is usually cheap.
+
+## What was tried against it
+
+A second reader found, by reading, that a trial's writes reach only its overlay, and that its grants are checked. A trial that fails for lack of time or memory, or at a shard that is down, also keeps the estimate up.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.driftwood.store.StoreRig.Node;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.Tick;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,22 +16,27 @@ import org.junit.jupiter.api.Test;
 
 /** This shard is well, and one of its versions is replaced while another shard is down. */
 class CollectionInAnOutageTest extends StoreScenario {
-    /** A replaced version is due after five. */
-    private static final int TICKS = 12;
+    private static final Duration KEEP_REPLACED = Duration.ofSeconds(10);
+    private static final int TICKS = 4;
 
+    private Node leader;
     private int rowsWithBothVersions;
 
     @BeforeEach
-    void replaceAVersion() {
+    void replaceAVersion() throws IOException {
         rig.isAnotherShardDown = true;
         put(new byte[] {1});
         put(new byte[] {2});
-        rowsWithBothVersions = rig.log.rows();
+        rig.keepReplaced = KEEP_REPLACED;
+        // This makes ticks short and frequent.
+        rig.uploadLife = Duration.ofSeconds(1);
+        leader = rig.add("r4");
+        rig.setRoster(ids(leader, a, b));
     }
 
     @Test
     void itIsKeptUntilTheOutageIsOver() {
-        lead(a);
+        leadAfterLives(2);
         awaitTicks();
         assertThat(isKept()).isTrue();
 
@@ -40,7 +47,7 @@ class CollectionInAnOutageTest extends StoreScenario {
 
     @Test
     void itIsCollectedInTheEndThoughThatShardNeverReturns() {
-        lead(a);
+        leadAfterLives(12);
 
         eventually().until(() -> !isKept());
     }
@@ -57,18 +64,13 @@ class CollectionInAnOutageTest extends StoreScenario {
     void oneThatWaitingWorkNeedsIsKeptEvenThen() throws Exception {
         withAFollowerNearItsReserve(() -> {
             int before = rig.log.applied();
-            eventually().until(() -> !isKept() || rig.log.applied() >= before + 10 * TICKS);
+            eventually().until(() -> !isKept() || rig.log.applied() >= before + 30 * TICKS);
         });
 
         assertThat(isKept()).as("it is kept").isTrue();
     }
 
     private void withAFollowerNearItsReserve(Runnable test) throws Exception {
-        // This leader ticks as often, but collects nothing by itself.
-        rig.keepReplaced = Duration.ofHours(1);
-        rig.uploadLife = Duration.ofSeconds(1);
-        Node leader = rig.add("r4");
-        rig.keepReplaced = Duration.ofSeconds(1);
         rig.diskReserveBytes = 4 * MIB;
         Node follower = rig.add("r3");
         String disk = follower.objects().toString();
@@ -76,7 +78,7 @@ class CollectionInAnOutageTest extends StoreScenario {
         try {
             Files.write(follower.objects().resolve("filler"), new byte[10 * MIB]);
             rig.setRoster(ids(leader, b, follower));
-            lead(leader);
+            leadAfterLives(2);
             follower.store().start();
             test.run();
         } finally {
@@ -85,9 +87,15 @@ class CollectionInAnOutageTest extends StoreScenario {
         }
     }
 
-    private static void lead(Node node) {
-        node.groups().lead();
-        node.store().start();
+    private void leadAfterLives(int lives) {
+        rig.log.apply(Command.newBuilder()
+                .setTick(Tick.newBuilder()
+                        .setElapsedMillis(lives * KEEP_REPLACED.toMillis())
+                        .setKeepReplacedMillis(Long.MAX_VALUE)));
+        // That has retired the tickets too, so that only the version's rows can go.
+        rowsWithBothVersions = rig.log.rows();
+        leader.groups().lead();
+        leader.store().start();
     }
 
     private void awaitTicks() {
