@@ -59,7 +59,8 @@ class CollectionInAnOutageTest extends StoreScenario {
 
     @Test
     @ExpectedToFail(
-            issue = "An outage of two hours, or one with full or stalled disks, can leave a suspended invocation half done",
+            issue =
+                    "An outage of two hours, or one with full or stalled disks, can leave a suspended invocation half done",
             with = "it is kept")
     void oneThatWaitingWorkNeedsIsKeptEvenThen() throws Exception {
         withAFollowerNearItsReserve(() -> {

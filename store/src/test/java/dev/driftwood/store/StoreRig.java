@@ -47,6 +47,7 @@ final class StoreRig implements AutoCloseable {
 
     /** For the nodes that are added from now on. */
     long diskReserveBytes;
+
     Duration keepReplaced = Duration.ofSeconds(1);
     Duration uploadLife = Duration.ofHours(1);
 

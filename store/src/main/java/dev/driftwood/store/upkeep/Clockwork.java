@@ -80,8 +80,11 @@ final class Clockwork implements Chore.Round {
         Tick.Builder tick = Tick.newBuilder()
                 .setFrom(reading)
                 .setElapsedMillis(elapsed.toMillis())
-                .setKeepReplacedMillis(
-                        node.settings().keepReplaced().multipliedBy(lives).plus(period).toMillis())
+                .setKeepReplacedMillis(node.settings()
+                        .keepReplaced()
+                        .multipliedBy(lives)
+                        .plus(period)
+                        .toMillis())
                 .setTicketLifeMillis(node.settings().uploadLife().plus(period).toMillis());
         Command command = Command.newBuilder().setTick(tick).build();
         // A repeat leaves the clock alone, and collects the next batch.

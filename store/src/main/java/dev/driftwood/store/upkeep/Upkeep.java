@@ -79,10 +79,8 @@ public final class Upkeep implements Losses, AutoCloseable {
         var offers = new FileOffers(node, transport, puller, this::noteOffer);
         this.node = node;
         this.fetcher = new Fetcher(node, puller, meters);
-        this.outages = new RecentOutages(
-                node.mayAnyShardBeDown(),
-                node.settings().keepReplaced(),
-                System::nanoTime);
+        this.outages =
+                new RecentOutages(node.mayAnyShardBeDown(), node.settings().keepReplaced(), System::nanoTime);
         this.damaged = Count.DAMAGED.in(meters);
         Gauge.builder("driftwood.store.wanted.files", this::wantedFiles)
                 .description("Files that this node knows it lacks")
