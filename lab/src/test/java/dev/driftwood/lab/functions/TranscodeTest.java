@@ -342,6 +342,18 @@ class TranscodeTest {
     }
 
     @Test
+    @ExpectedToFail(issue = "Silence that is nothing but zeros gets an MP4 refused", with = "silence was refused")
+    void evenIfItsPacketsAreNothingButZeros() {
+        bench.ffmpeg("-f lavfi -i anullsrc=d=2:r=8000:cl=mono -movflags faststart"
+                + " -c:a libvorbis -b:a 24k -minrate 24k -maxrate 24k silent.mp4");
+
+        assertThat(bench.run("transcode", "'source': 'b/silent.mp4', 'output': 'b/out.mp3'")
+                        .outcome())
+                .withFailMessage("silence was refused")
+                .isNotInstanceOf(Outcome.Failed.class);
+    }
+
+    @Test
     void oneEditOfVorbisBeginsAtItsOwnSample() {
         bench.ffmpeg("-i tune.wav -t 4 -c:a libvorbis whole.mp4");
         for (int first : List.of(0, 25, 52)) {
