@@ -1,4 +1,4 @@
-# 700. Two revivals of one group shared an era
+# Two revivals of one group shared an era
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 701. After two revivals, a deleted object showed in the next bucket of that name
+# After two revivals, a deleted object showed in the next bucket of that name
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 702. A shard whose holders had all retired could not be revived
+# A shard whose holders had all retired could not be revived
 
 ## How it showed
 

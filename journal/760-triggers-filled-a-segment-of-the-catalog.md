@@ -1,4 +1,4 @@
-# 760. A key's triggers could fill a segment of the catalog
+# A key's triggers could fill a segment of the catalog
 
 ## How it showed
 

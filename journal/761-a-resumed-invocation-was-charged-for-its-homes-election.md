@@ -1,4 +1,4 @@
-# 761. A resumed invocation was charged for its home's election
+# A resumed invocation was charged for its home's election
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 762. The end of an outage throttled a warm node
+# The end of an outage throttled a warm node
 
 ## How it showed
 

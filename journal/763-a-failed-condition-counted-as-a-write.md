@@ -1,4 +1,4 @@
-# 763. A write whose condition had failed counted as a write
+# A write whose condition had failed counted as a write
 
 ## How it showed
 

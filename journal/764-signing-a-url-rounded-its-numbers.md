@@ -1,4 +1,4 @@
-# 764. Signing a URL rounded its numbers
+# Signing a URL rounded its numbers
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 765. A long outage outlasted the versions that a suspended invocation read (mostly mended)
+# A long outage outlasted the versions that a suspended invocation read (mostly mended)
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 780. A voter that had left and come back refused to vote after a restart
+# A voter that had left and come back refused to vote after a restart
 
 ## How it showed
 

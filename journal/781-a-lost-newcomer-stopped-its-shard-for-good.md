@@ -1,4 +1,4 @@
-# 781. A newcomer that was lost during its promotion stopped its shard for good
+# A newcomer that was lost during its promotion stopped its shard for good
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 782. A dead newcomer stopped the uploads of a cluster of one or two
+# A dead newcomer stopped the uploads of a cluster of one or two
 
 ## How it showed
 

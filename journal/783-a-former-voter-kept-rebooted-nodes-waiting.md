@@ -1,4 +1,4 @@
-# 783. A former voter that was asked back kept rebooted nodes waiting for ever
+# A former voter that was asked back kept rebooted nodes waiting for ever
 
 ## How it showed
 

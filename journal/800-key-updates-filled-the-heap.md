@@ -1,4 +1,4 @@
-# 800. One stranger's TLS key updates filled the heap
+# One stranger's TLS key updates filled the heap
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 801. Unfinished TLS handshakes were in no budget
+# Unfinished TLS handshakes were in no budget
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 802. A timer kept strangers' closed connections in memory
+# A timer kept strangers' closed connections in memory
 
 ## How it showed
 

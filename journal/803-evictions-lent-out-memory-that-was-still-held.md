@@ -1,4 +1,4 @@
-# 803. Evictions lent out memory that was still held
+# Evictions lent out memory that was still held
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 804. Batches of deletes killed a node
+# Batches of deletes killed a node
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 805. A form that was not UTF-8 overwrote another object
+# A form that was not UTF-8 overwrote another object
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 806. Strangers who kept asking shut out the owner
+# Strangers who kept asking shut out the owner
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 840. A split's half did not inherit its parent's time
+# A split's half did not inherit its parent's time
 
 ## How it showed
 

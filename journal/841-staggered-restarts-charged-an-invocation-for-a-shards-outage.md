@@ -1,4 +1,4 @@
-# 841. Staggered restarts charged an invocation for a shard's outage
+# Staggered restarts charged an invocation for a shard's outage
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 842. A gateway's slow clock failed new calls after a restart
+# A gateway's slow clock failed new calls after a restart
 
 ## How it showed
 

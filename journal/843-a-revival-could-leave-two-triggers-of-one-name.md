@@ -1,4 +1,4 @@
-# 843. A revival could leave two triggers of one name
+# A revival could leave two triggers of one name
 
 ## How it showed
 

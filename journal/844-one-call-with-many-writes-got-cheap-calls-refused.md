@@ -1,4 +1,4 @@
-# 844. One call with many writes got its function's cheap calls refused
+# One call with many writes got its function's cheap calls refused
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 860. Writes to a shard that was down took every buffer
+# Writes to a shard that was down took every buffer
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 861. Escaped file names in forms became one key
+# Escaped file names in forms became one key
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 862. Half of a surrogate pair became a question mark
+# Half of a surrogate pair became a question mark
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 863. A few long hellos closed honest TLS handshakes
+# A few long hellos closed honest TLS handshakes
 
 ## How it showed
 

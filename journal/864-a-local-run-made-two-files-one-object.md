@@ -1,4 +1,4 @@
-# 864. A local run made two files one object
+# A local run made two files one object
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 880. Thirty calls of 200 writes were all accepted, and all timed out half done
+# Thirty calls of 200 writes were all accepted, and all timed out half done
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 900. After a revival, functions' versions were not exact in JavaScript
+# After a revival, functions' versions were not exact in JavaScript
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 901. A full set of deletion notes hid saved objects
+# A full set of deletion notes hid saved objects
 
 ## How it showed
 

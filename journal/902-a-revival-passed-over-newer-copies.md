@@ -1,4 +1,4 @@
-# 902. A revival from retired copies passed over newer ones
+# A revival from retired copies passed over newer ones
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 940. A former sole voter that was asked back led an empty shard
+# A former sole voter that was asked back led an empty shard
 
 ## How it showed
 

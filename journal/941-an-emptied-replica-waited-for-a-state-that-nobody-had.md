@@ -1,4 +1,4 @@
-# 941. An emptied replica waited for a state that nobody could send
+# An emptied replica waited for a state that nobody could send
 
 ## How it showed
 

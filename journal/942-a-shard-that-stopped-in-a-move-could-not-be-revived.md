@@ -1,4 +1,4 @@
-# 942. A shard that stopped in the middle of a move could not be revived
+# A shard that stopped in the middle of a move could not be revived
 
 ## How it showed
 

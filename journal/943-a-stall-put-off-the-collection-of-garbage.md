@@ -1,4 +1,4 @@
-# 943. A stall put off the collection of garbage for fifty times as long
+# A stall put off the collection of garbage for fifty times as long
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 944. A segment that was shorter than its name closed its replica again and again
+# A segment that was shorter than its name closed its replica again and again
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# 990. An outage, or what looked like one, could stop collection for ever
+# An outage, or what looked like one, could stop collection for ever
 
 ## How it showed
 

@@ -20,3 +20,7 @@ A change that keeps losing starts no new try in the last third of its time, and 
 ## Cost
 
 A contested change is refused after about 5 s instead of 8. If committing and publishing alone take longer than the rest, the answer is still 504, which is then true.
+
+## What was tried against it
+
+A second reader checked, by reading, that 503 comes only when nothing can have committed.

@@ -225,6 +225,21 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [560](560-a-copied-voter-read-on-with-a-peer-that-heard-nothing.md) | A voter whose disk ran elsewhere confirmed reads with a peer that had heard nothing |
 | [600](600-a-lost-block-set-off-repairs-without-end.md) | A lost block set off repairs without end, and kept its shard at two replicas |
 | [620](620-a-revival-destroyed-the-objects-of-a-lost-bucket.md) | A revival destroyed the objects of a bucket whose creation was lost |
+| [700](700-two-revivals-shared-an-era.md) | Two revivals of one group shared an era |
+| [701](701-a-deleted-object-showed-after-two-revivals.md) | After two revivals, a deleted object showed in the next bucket of that name |
+| [702](702-a-shard-whose-holders-had-all-retired-was-lost.md) | A shard whose holders had all retired could not be revived |
+| [780](780-a-voter-that-came-back-refused-to-vote.md) | A voter that had left and come back refused to vote after a restart |
+| [781](781-a-lost-newcomer-stopped-its-shard-for-good.md) | A newcomer that was lost during its promotion stopped its shard for good |
+| [782](782-a-dead-newcomer-stopped-a-small-clusters-uploads.md) | A dead newcomer stopped the uploads of a cluster of one or two |
+| [783](783-a-former-voter-kept-rebooted-nodes-waiting.md) | A former voter that was asked back kept rebooted nodes waiting for ever |
+| [900](900-function-versions-were-not-exact-in-javascript.md) | After a revival, functions' versions were not exact in JavaScript |
+| [901](901-a-full-set-of-notes-hid-saved-objects.md) | A full set of deletion notes hid saved objects |
+| [902](902-a-revival-passed-over-newer-copies.md) | A revival from retired copies passed over newer ones |
+| [940](940-a-former-sole-voter-led-an-empty-shard.md) | A former sole voter that was asked back led an empty shard |
+| [941](941-an-emptied-replica-waited-for-a-state-that-nobody-had.md) | An emptied replica waited for a state that nobody could send |
+| [942](942-a-shard-that-stopped-in-a-move-could-not-be-revived.md) | A shard that stopped in the middle of a move could not be revived |
+| [943](943-a-stall-put-off-the-collection-of-garbage.md) | A stall put off the collection of garbage for fifty times as long |
+| [944](944-a-short-segment-closed-its-replica-again-and-again.md) | A segment that was shorter than its name closed its replica again and again |
 
 ### Continuations, files and the sandbox
 
@@ -263,6 +278,15 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [530](530-a-journal-that-was-left-spoilt-a-rollback.md) | A journal that a failure had left spoilt the next rollback |
 | [531](531-an-output-folder-made-a-program-fail.md) | A program with an output folder or a temporary file failed if its input was overwritten |
 | [611](611-sqlite-could-not-write-under-a-scoped-key.md) | SQLite could not write under a key that reached only its bucket |
+| [740](740-a-removed-folders-descriptor-grew-without-bound.md) | The descriptor of a removed folder grew without bound |
+| [741](741-element-segments-filled-the-heap.md) | Element segments took the JVM engine's heap outside every budget |
+| [742](742-classes-of-repetitive-code-were-in-no-budget.md) | The classes of repetitive code were in no budget |
+| [743](743-a-small-function-made-the-jit-take-a-gigabyte.md) | A small function made the JIT take a gigabyte |
+| [960](960-one-name-stood-for-two-kinds-of-native-code.md) | One name stood for two kinds of native code |
+| [961](961-declarations-took-the-heap-before-they-were-paid-for.md) | Declarations took the heap before they were paid for |
+| [962](962-a-call-that-was-too-large-blamed-an-object.md) | A call that was too large for its node blamed an object |
+| [963](963-a-warning-of-the-jvm-was-given-as-a-reason.md) | A warning of the JVM was given as the reason for the slower engine |
+| [964](964-the-limit-on-the-jit-left-scripts-uncompiled.md) | The limit on the JIT left scripts uncompiled |
 
 ### Buckets, the gateway and the clients
 
@@ -301,6 +325,19 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [592](592-a-writer-could-guess-at-a-completed-upload.md) | A key that may only write could test guesses at another's completed upload |
 | [593](593-waiting-requests-kept-what-they-had-parsed.md) | Waiting requests kept what they had parsed in no budget |
 | [594](594-strangers-kept-parsed-headers.md) | Strangers kept parsed headers in no budget |
+| [800](800-key-updates-filled-the-heap.md) | One stranger's TLS key updates filled the heap |
+| [801](801-unfinished-tls-handshakes-were-in-no-budget.md) | Unfinished TLS handshakes were in no budget |
+| [802](802-a-timer-kept-strangers-closed-connections.md) | A timer kept strangers' closed connections in memory |
+| [803](803-evictions-lent-out-memory-that-was-still-held.md) | Evictions lent out memory that was still held |
+| [804](804-batch-deletes-killed-a-node.md) | Batches of deletes killed a node |
+| [805](805-a-form-that-was-not-utf-8-overwrote-another-object.md) | A form that was not UTF-8 overwrote another object |
+| [806](806-strangers-who-kept-asking-shut-out-the-owner.md) | Strangers who kept asking shut out the owner |
+| [860](860-writes-to-a-dead-shard-took-all-buffers.md) | Writes to a shard that was down took every buffer |
+| [861](861-escaped-file-names-became-one-key.md) | Escaped file names in forms became one key |
+| [862](862-half-a-surrogate-pair-became-a-question-mark.md) | Half of a surrogate pair became a question mark |
+| [863](863-a-few-long-hellos-closed-honest-handshakes.md) | A few long hellos closed honest TLS handshakes |
+| [864](864-a-local-run-made-two-files-one-object.md) | A local run made two files one object |
+| [995](995-a-contested-change-was-left-in-doubt.md) | A contested change of the catalog was left in doubt |
 
 ### Invocations, triggers and admission
 
@@ -336,6 +373,19 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [552](552-a-burst-of-async-calls-was-accepted.md) | A burst of async calls was accepted, and timed out |
 | [553](553-a-burst-of-many-writes-was-accepted.md) | A burst of unexpectedly many writes was accepted, and timed out |
 | [554](554-calls-that-would-soon-have-started-were-refused.md) | Calls that would soon have started were refused |
+| [760](760-triggers-filled-a-segment-of-the-catalog.md) | A key's triggers could fill a segment of the catalog |
+| [761](761-a-resumed-invocation-was-charged-for-its-homes-election.md) | A resumed invocation was charged for its home's election |
+| [762](762-the-end-of-an-outage-throttled-a-warm-node.md) | The end of an outage throttled a warm node |
+| [763](763-a-failed-condition-counted-as-a-write.md) | A write whose condition had failed counted as a write |
+| [764](764-signing-a-url-rounded-its-numbers.md) | Signing a URL rounded its numbers |
+| [765](765-a-long-outage-outlasts-what-an-invocation-read.md) | A long outage outlasted the versions that a suspended invocation read (mostly mended) |
+| [840](840-a-splits-half-did-not-inherit-its-parents-time.md) | A split's half did not inherit its parent's time |
+| [841](841-staggered-restarts-charged-an-invocation-for-a-shards-outage.md) | Staggered restarts charged an invocation for a shard's outage |
+| [842](842-a-gateways-slow-clock-failed-new-calls-after-a-restart.md) | A gateway's slow clock failed new calls after a restart |
+| [843](843-a-revival-could-leave-two-triggers-of-one-name.md) | A revival could leave two triggers of one name |
+| [844](844-one-call-with-many-writes-got-cheap-calls-refused.md) | One call with many writes got its function's cheap calls refused |
+| [880](880-thirty-long-writers-all-timed-out.md) | Thirty calls of 200 writes were all accepted, and all timed out half done |
+| [990](990-an-outage-could-stop-collection-for-ever.md) | An outage, or what looked like one, could stop collection for ever |
 
 ### Slow disks, slow nodes and restarts
 
@@ -347,7 +397,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [508](508-one-slow-shard-held-back-a-whole-function.md) | One slow shard held back all calls of a function |
 | [509](509-cold-nodes-end-invocations-late.md) | Outcomes were late after many nodes restarted into load (partly mended) |
 | [510](510-starved-nodes-end-invocations-late.md) | Starved nodes end invocations late (partly mended) |
-| [511](511-calls-wait-while-a-lead-moves.md) | Calls wait while a shard's lead moves (open) |
+| [511](511-calls-wait-while-a-lead-moves.md) | Calls wait while a shard's lead moves (partly mended) |
 | [523](523-a-spill-at-a-stalled-disk-had-no-deadline.md) | A spill at a stalled disk had no deadline |
 | [524](524-a-stalled-temporary-folder-failed-calls.md) | A stalled temporary folder failed the calls that needed code |
 | [570](570-long-uploads-failed-on-busy-disks.md) | Long uploads failed on disks that were busy with them |
@@ -356,6 +406,12 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [580](580-new-calls-competed-with-those-from-before-a-restart.md) | New calls competed with those from before a restart (partly mended) |
 | [581](581-cold-nodes-handed-over-leads-at-the-worst-time.md) | Cold nodes handed over leads at the worst time |
 | [583](583-elections-among-cold-nodes-timed-out.md) | Elections among cold nodes timed out |
+| [820](820-refusals-kept-cold-nodes-from-electing.md) | Refusals kept cold nodes from electing their leaders |
+| [821](821-slow-disks-lost-their-leaders.md) | Shards that needed a slow disk lost their leaders, and elected none (partly mended) |
+| [822](822-cold-nodes-accepted-more-than-they-could-finish.md) | Cold nodes accepted far more than they could finish (partly mended) |
+| [980](980-a-swamped-leader-kept-its-leads.md) | A swamped leader could keep its leads for good |
+| [981](981-a-slow-disk-made-a-starved-follower-impatient.md) | A slow disk made a starved follower impatient |
+| [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
 
 ### Memory and disk space
 
@@ -395,6 +451,27 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [465](465-one-edit-left-no-frame-to-show.md) | A clip with one edit had "no frame to show" |
 | [466](466-two-small-differences-from-ffmpeg.md) | Opus in WebM ended late, and `probe` called mono MP3 in an MP4 stereo |
 | [532](532-frames-within-a-tag-were-played.md) | Frames within a tag were played |
+| [720](720-too-long-a-key-was-a-trap.md) | Too long a key was a trap |
+| [721](721-a-limit-on-output-failed-a-call-that-had-written.md) | A limit on output failed a call that had written |
+| [722](722-a-webp-or-avif-whose-tail-is-zeros.md) | A WebP or AVIF whose tail is zeros got an invented part |
+| [723](723-a-pngs-last-checksum-was-not-read.md) | A PNG's last checksum was not read |
+| [724](724-a-png-with-much-text-was-called-corrupt.md) | A PNG with much text was called corrupt |
+| [725](725-a-webp-with-long-exif-was-not-turned.md) | A WebP with long EXIF was not turned upright |
+| [726](726-a-gif-that-was-cut-before-a-frame.md) | A GIF that was cut just before a frame gave a shorter animation |
+| [727](727-transparent-heif-pictures-had-grey-edges.md) | Transparent AVIF and HEIC pictures had grey edges |
+| [728](728-a-fragmented-mp4-that-was-cut-short-passed.md) | A fragmented MP4 that was cut short passed |
+| [729](729-keyframe-gave-another-than-the-nearest.md) | `keyframe` gave another than the nearest |
+| [730](730-one-edit-showed-what-was-cut.md) | One edit showed and played what was cut |
+| [731](731-a-clip-trimmed-into-fragments-began-before-its-cut.md) | A clip that was trimmed into fragments began before its cut |
+| [732](732-some-wavs-that-were-cut-short-passed.md) | Some WAVs that were cut short passed |
+| [733](733-sound-for-unusual-speakers-was-called-corrupt.md) | Sound for unusual speakers was called corrupt |
+| [734](734-a-webm-with-bytes-after-it-was-called-corrupt.md) | A WebM with bytes after it was called corrupt |
+| [920](920-a-clip-that-ends-in-a-list-of-packets-was-refused.md) | A whole clip that ends in a list of packets was called truncated |
+| [921](921-one-edit-of-vorbis-began-late.md) | One edit of Vorbis began late |
+| [922](922-an-rf64-of-unknown-size-was-refused.md) | An RF64 file of unknown size was called truncated |
+| [923](923-plain-filler-got-jpegs-refused.md) | A little plain filler got JPEGs refused |
+| [924](924-what-looked-like-bugs-in-media.md) | What looked like bugs in media, and is not |
+| [983](983-an-mp4-passed-with-a-tail-of-zeros.md) | Vorbis or Opus in an MP4 passed with a tail of zeros |
 
 ### The checks themselves
 
@@ -405,6 +482,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [541](541-a-labs-log-hid-running-out-of-memory.md) | A lab's log hid that its node had run out of memory |
 | [610](610-a-test-never-heard-that-a-move-was-called-off.md) | A test's map never heard that a move was called off |
 | [612](612-what-the-fixes-cost-invocations.md) | What the fixes cost invocations |
+| [823](823-a-mended-log-was-logged-as-an-error.md) | A damaged log that was mended was logged as an error |
+| [824](824-campaigns-on-eight-shared-cores.md) | Campaigns still break promises of time on eight shared cores (open) |
 
 ### Other bugs
 

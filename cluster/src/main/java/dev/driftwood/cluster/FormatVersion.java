@@ -47,6 +47,9 @@ public enum FormatVersion {
     V32(
             "c723d9e175d3",
             "Offers of files, buckets' ids in versions, fences of homes, keys' shares, slow disks, and birthmarks of ledgers"),
+    V33(
+            "dd4f4f0ccba6",
+            "Eras from the clock, retired copies, slots of triggers, permits to write, rehearsals, and what emptied replicas say"),
     ;
 
     private final String fingerprint;
