@@ -22,3 +22,7 @@ Two tests in `WaitingWritesTest` failed without the fix. Beside the same uploads
 
 A node of 1 GiB works on about half as many full batches or aborts at once as before. Those that wait for a dead shard can still make other batches get `SlowDown`.
 Until the breaker has opened, in the first seconds of an outage, writes wait with their buffers.
+
+## What was tried against it
+
+A second reader followed the look-up before a write and the halved budget through the code, and found no wrong answer and no request that can never fit. Nothing was run.

@@ -21,3 +21,7 @@ Three tests in `FormUploadsTest` failed without the fix. This was found by readi
 ## Cost
 
 A `filename*` cannot have U+FFFD in it. As in S3, what comes before any other backslash counts as a folder, and is dropped.
+
+## What was tried against it
+
+A second reader gave the parser ten odd headers, and found [two more ways to merge keys, and a valid name that was refused](997-two-more-ways-for-file-names-to-become-one-key.md).

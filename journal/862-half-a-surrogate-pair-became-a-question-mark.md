@@ -21,3 +21,7 @@ Two tests in `JsonTextTest`, one in `BucketPoliciesTest` and one in `RenditionOp
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second reader read each caller of the new checks, and tried the pattern for halves on a whole pair, which it leaves alone. Nothing was found.

@@ -20,3 +20,7 @@ It closes the one with the most bytes times age, as a budget for clients does. A
 ## Cost
 
 Each closing looks at all of a port's unfinished handshakes. A hello of 2 KB can still be closed once some 500 others have begun after it and stalled.
+
+## What was tried against it
+
+A second reader, who ran nothing, found no way to close a handshake sooner than the cost above says. The others need not be long for that, if enough of them are open to fill the room.

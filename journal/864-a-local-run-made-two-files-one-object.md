@@ -19,3 +19,7 @@ Such a folder is refused, with the file's name, as such an argument already is.
 ## Cost
 
 One such file keeps the whole folder from being used until it is renamed.
+
+## What was tried against it
+
+A second reader saw, by reading, that a name which really has U+FFFD in it is refused too. That was left as it is.

@@ -16,9 +16,11 @@ import java.nio.charset.CodingErrorAction;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
 
@@ -45,8 +47,8 @@ final class UploadForm {
     /** Stands for bytes that are not UTF-8. It is half of a surrogate pair, so no text that a page can send has it alone. */
     private static final String UNDECODABLE = String.valueOf(Character.MIN_LOW_SURROGATE);
 
-    /** RFC 8187. */
-    private static final Pattern ESCAPED_FILE_NAME = Pattern.compile("(?i);\\s*filename\\*\\s*=([^;]*)");
+    /** RFC 8187. Quoted strings match too, without the group, so that nothing within them counts. */
+    private static final Pattern ESCAPED_FILE_NAME = Pattern.compile("(?i)\"(?:\\\\.|[^\"\\\\])*+\"?|;\\s*filename\\*\\s*=([^;]*)");
 
     private static final Pattern BADLY_ESCAPED = Pattern.compile("[^ -~]|%(?!\\p{XDigit}{2})");
 
@@ -155,7 +157,10 @@ final class UploadForm {
             String[] header = line.split(":", 2);
             if (header.length == 2 && header[0].equalsIgnoreCase("Content-Disposition")) {
                 Map<String, String> disposition = parametersOf(header[1]);
-                disposition.computeIfPresent("filename", (_, parsed) -> exactFileName(parsed, header[1]));
+                String parsed = disposition.get("filename");
+                if (parsed != null) {
+                    disposition.put("filename", exactFileName(parsed, header[1]));
+                }
                 return disposition;
             }
         }
@@ -163,17 +168,22 @@ final class UploadForm {
     }
 
     /**
-     * The parser decodes {@code filename*} leniently. And it leaves the backslash with which many libraries escape a quote,
-     * which would pass for the end of a folder's name.
+     * The parser decodes {@code filename*} and RFC 2047's words leniently, and lets a later {@code filename} override the
+     * first. And it leaves the backslash with which many libraries escape a quote, which would pass for the end of a folder's name.
      */
-    private static String exactFileName(String parsed, String disposition) {
-        Matcher escaped = ESCAPED_FILE_NAME.matcher(disposition);
-        if (!escaped.find()) {
-            return parsed.replace("\\\"", "\"");
+    private static String exactFileName(String parsed, String disposition) throws RequestFailure {
+        Optional<String> escaped = ESCAPED_FILE_NAME
+                .matcher(disposition)
+                .results()
+                .flatMap(match -> Stream.ofNullable(match.group(1)))
+                .findFirst();
+        if (escaped.isEmpty()) {
+            boolean isGarbled = disposition.contains("=?") && parsed.contains("\uFFFD");
+            return isGarbled ? UNDECODABLE : parsed.replace("\\\"", "\"");
         }
-        boolean isGarbled = parsed.contains("\uFFFD")
-                || BADLY_ESCAPED.matcher(escaped.group(1)).find();
-        return isGarbled ? UNDECODABLE : parsed;
+        String name = Objects.requireNonNullElse(parametersOf("filename*=" + escaped.get()).get("filename"), parsed);
+        boolean isGarbled = name.contains("\uFFFD") || BADLY_ESCAPED.matcher(escaped.get()).find();
+        return isGarbled ? UNDECODABLE : name;
     }
 
     /** A page may send its own fields in any encoding, and the name of a file that is stored under another. */

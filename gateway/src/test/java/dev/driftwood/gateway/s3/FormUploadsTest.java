@@ -110,12 +110,22 @@ class FormUploadsTest {
         assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("is not UTF-8");
     }
 
+    @Test
+    void aFileNameInAnEncodedWordThatIsNotUtf8IsRefusedAndNotGarbled() throws Exception {
+        Request form = form("${filename}", "\"=?utf-8?Q?m=FCller.jpg?=\"");
+
+        assertThatThrownBy(() -> forms.upload("box", form)).hasMessageContaining("is not UTF-8");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             "5\\" disk.jpg"                            | 5" disk.jpg
             "C:\\photos\\cat.jpg"                       | cat.jpg
             a.jpg; filename*=UTF-8''m%C3%BCller.jpg   | müller.jpg
             a.jpg; filename*=ISO-8859-1''m%FCller.jpg | müller.jpg
+            a.jpg; filename*=UTF-8''%C3%BC.jpg; filename=_.jpg | ü.jpg
+            "a; filename*=ü.jpg"                      | a; filename*=ü.jpg
+            "=?utf-8?Q?m=C3=BCller.jpg?="             | müller.jpg
             """)
     void aFileKeepsItsNameHoweverItIsEscaped(String sent, String name) throws Exception {
         assertThat(new UploadForm(form("${filename}", sent)).fileName()).isEqualTo(name);
