@@ -54,7 +54,7 @@ It was tempting to blame the host and loosen those. They stayed as they were, la
 seed 17 then showed that late outcomes after a restart were real.
 
 **What a campaign cannot see.** `forgetful_majority` wakes the sleeping node after 12 to 16 s, which on a starved host can be
-before the other two serve. A campaign whose cluster is stuck takes many minutes, since the audit waits for each key.
+before the other two serve. [`forgotten_write`](996-a-sabotage-was-left-to-chance.md) waits for them. A campaign whose cluster is stuck takes many minutes, since the audit waits for each key.
 
 ## Every campaign
 

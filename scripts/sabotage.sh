@@ -17,7 +17,7 @@ declare -A campaigns=(
   [forget-applied-writes]="--faults churn --storage 4 --seed 1 --rate 80 --minutes 1"
   [skip-the-intent]="--faults churn --storage 4 --seed 1 --rate 80 --minutes 1.5"
   [read-without-the-look-up]="--faults pause --storage 4 --seed 1 --rate 30 --minutes 0.3"
-  [trust-an-old-disk]="--faults forgetful_majority --storage 3 --seed 2 --rate 20 --minutes 0.3"
+  [trust-an-old-disk]="--faults forgotten_write --storage 3 --seed 2 --rate 20 --minutes 0.3"
   [trigger-without-the-lease-wait]="--traffic triggers --faults pause --storage 4 --seed 1 --rate 30 --minutes 0.5"
 )
 # A node that dies or is slow proves nothing. The history itself must be wrong.

@@ -3,6 +3,7 @@ package dev.driftwood.lab.chaos.fault;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.driftwood.lab.LabException;
+import dev.driftwood.lab.chaos.workload.Workload;
 import dev.driftwood.lab.cluster.LabNode;
 import dev.driftwood.lab.cluster.Role;
 import dev.driftwood.lab.host.Folders;
@@ -13,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +29,9 @@ import java.util.stream.Stream;
 final class DataFaults {
     private static final int OBJECTS_FLIPPED = 30;
     private static final int LOGS_FLIPPED = 3;
+
+    /** Nodes that rightly refuse to serve never answer. Those that do serve need a fraction of this, even on a busy host. */
+    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(90);
 
     /** Consensus logs, and the tables that they have been applied to. */
     private static final Pattern LOG_OR_TABLE = Pattern.compile("log_.*|.*\\.sst");
@@ -88,6 +93,31 @@ final class DataFaults {
             stage.start(b);
             stage.start(c);
             scene.hold(12, 16);
+            a.resume();
+        };
+        scene.destroy(b, () -> scene.impair(List.of(a, c), story));
+    }
+
+    /** The same story about one key. It is saved after B's copy, and A sleeps until a read of it has been answered. */
+    static void forgottenWrite(Scene scene) {
+        Workload workload = scene.workload();
+        String key = workload.unusedKey();
+        var holders = new ArrayList<>(scene.holdersOf(key));
+        Collections.shuffle(holders, scene.random());
+        LabNode a = holders.get(0);
+        LabNode b = holders.get(1);
+        LabNode c = holders.get(2);
+        Stage stage = scene.stage();
+        Runnable story = () -> {
+            stage.kill(c);
+            Path copy = b.copyData();
+            stage.await("the cluster", "save " + key, () -> workload.tryToSave(key));
+            stopWithOrWithoutAReboot(scene, b);
+            a.pause();
+            restore(b, copy);
+            stage.start(b);
+            stage.start(c);
+            workload.readUntilAnswered(key, LONGEST_SLEEP);
             a.resume();
         };
         scene.destroy(b, () -> scene.impair(List.of(a, c), story));

@@ -48,7 +48,9 @@ public enum FaultKind {
     /** Meant for a large cluster, in which a few slow nodes can hide among the rest. They can barely idle. */
     STARVE(Family.WHOLE),
     /** They can do some of their work. */
-    STARVE_MILDLY(Family.WHOLE);
+    STARVE_MILDLY(Family.WHOLE),
+    /** A forgetful majority that waits for its events and not for the clock, so that a slow host hides no loss. */
+    FORGOTTEN_WRITE(Family.WHOLE);
 
     /** What a fault acts on, which decides what it can be mixed with. */
     enum Family {
@@ -82,7 +84,9 @@ public enum FaultKind {
     }
 
     boolean destroysACopy() {
-        return family == Family.DATA || this == FORGETFUL_MAJORITY || this == FORGOTTEN_MOMENT || this == SPLIT;
+        return family == Family.DATA
+                || EnumSet.of(FORGETFUL_MAJORITY, FORGOTTEN_MOMENT, FORGOTTEN_WRITE, SPLIT)
+                        .contains(this);
     }
 
     boolean needsRoot() {
@@ -136,6 +140,7 @@ public enum FaultKind {
             case MEMORY_PRESSURE -> ProcessFaults.pressMemory(scene);
             case STARVE -> ProcessFaults.starve(scene, 0.04, 0.15);
             case STARVE_MILDLY -> ProcessFaults.starve(scene, 0.2, 0.35);
+            case FORGOTTEN_WRITE -> DataFaults.forgottenWrite(scene);
         }
     }
 }

@@ -48,6 +48,7 @@ public final class Workload {
     private static final Duration SETTING_UP = Duration.ofMinutes(3);
     private static final Duration AIMING = Duration.ofSeconds(3);
     private static final Duration AIMING_PAUSE = Duration.ofMillis(2);
+    private static final Duration REREADING_PAUSE = Duration.ofMillis(200);
 
     /** Each holds a socket. Arrivals beyond this stay away. */
     private static final int MOST_CLIENTS = 3000;
@@ -178,6 +179,30 @@ public final class Workload {
         }
         hotKey = log;
         return log;
+    }
+
+    /** A key that no client has written. The audit reads it. */
+    public String unusedKey() {
+        return keys.own(tag + "-aim" + aims.incrementAndGet());
+    }
+
+    /** Sends one write of a new value to any node, and says whether that was acknowledged. */
+    public boolean tryToSave(String key) {
+        var random = ThreadLocalRandom.current();
+        byte[] value = drawValue(tag + "-aim" + aims.incrementAndGet(), random);
+        return clients.put(clients.any(random), key, value, Request.ALWAYS) instanceof Reply.Saved;
+    }
+
+    /** Returns once some node has given the object or denied that there is one, or else after {@code patience}. */
+    public void readUntilAnswered(String key, Duration patience) {
+        Deadline deadline = Deadline.after(patience);
+        while (deadline.pause(REREADING_PAUSE)) {
+            Target node = clients.any(ThreadLocalRandom.current()).withTimeout(AIMING);
+            Reply reply = clients.get(node, key).reply();
+            if (reply instanceof Reply.Found || (reply instanceof Reply.Problem problem && problem.status() == 404)) {
+                return;
+            }
+        }
     }
 
     /** Starts so many invocations, each of which carries tens or hundreds of MiB from a read to a write. */
