@@ -48,7 +48,8 @@ final class UploadForm {
     private static final String UNDECODABLE = String.valueOf(Character.MIN_LOW_SURROGATE);
 
     /** RFC 8187. Quoted strings match too, without the group, so that nothing within them counts. */
-    private static final Pattern ESCAPED_FILE_NAME = Pattern.compile("(?i)\"(?:\\\\.|[^\"\\\\])*+\"?|;\\s*filename\\*\\s*=([^;]*)");
+    private static final Pattern ESCAPED_FILE_NAME =
+            Pattern.compile("(?i)\"(?:\\\\.|[^\"\\\\])*+\"?|;\\s*filename\\*\\s*=([^;]*)");
 
     private static final Pattern BADLY_ESCAPED = Pattern.compile("[^ -~]|%(?!\\p{XDigit}{2})");
 
@@ -181,8 +182,10 @@ final class UploadForm {
             boolean isGarbled = disposition.contains("=?") && parsed.contains("\uFFFD");
             return isGarbled ? UNDECODABLE : parsed.replace("\\\"", "\"");
         }
-        String name = Objects.requireNonNullElse(parametersOf("filename*=" + escaped.get()).get("filename"), parsed);
-        boolean isGarbled = name.contains("\uFFFD") || BADLY_ESCAPED.matcher(escaped.get()).find();
+        String name = Objects.requireNonNullElse(
+                parametersOf("filename*=" + escaped.get()).get("filename"), parsed);
+        boolean isGarbled =
+                name.contains("\uFFFD") || BADLY_ESCAPED.matcher(escaped.get()).find();
         return isGarbled ? UNDECODABLE : name;
     }
 
