@@ -3,8 +3,7 @@
 ## How it showed
 
 In a random test, the last closed segment of a log was cut short while its node was down. The replica caught up, but after the next restart it closed itself every second, with `NoSuchFileException`.
-At about the tenth time Ratis did not stop, and the node stopped itself. That hang is not explained, and did not recur in 84 more such closings.
-One run of `RevivalTest` also stopped with "a replica does not close", when a node was stopped about 0.1 s after its start. The cause of that is not known either.
+At about the tenth time Ratis did not stop, and the node stopped itself. For that hang, see [945](945-a-replica-could-hang-as-it-closed.md).
 
 ## Cause
 

@@ -2,17 +2,26 @@ package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogCache;
+import org.apache.ratis.util.AwaitToRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +120,42 @@ class LogSegmentsTest {
 
         cluster.runUntil(() -> first.localItems().containsAll(List.of("saved", "fourth")));
         assertThat(first.shardFolder().resolve("damaged")).doesNotExist();
+    }
+
+    /** The log's lock is fair, so the closing gets it first, with the thread that trims the cache in line behind it. */
+    @Test
+    void aReplicaClosesWhileItsLogsCacheIsAboutToBeTrimmed() throws Exception {
+        Node follower = others.getFirst();
+        cluster.runUntil(() -> follower.localItems().contains("saved"));
+        Gates.shut(follower.replica().orElseThrow());
+        RaftLog log = Gates.serverOf(follower.replica().orElseThrow()).getRaftLog();
+        var lock = (ReentrantReadWriteLock) field(RaftLogBase.class, "lock").get(log);
+        var eviction = (AwaitToRun) field(SegmentedRaftLog.class, "cacheEviction").get(log);
+        var trimmer = (Thread) ((AtomicReference<?>) field(AwaitToRun.class, "daemon").get(eviction)).get();
+        Object cache = field(SegmentedRaftLog.class, "cache").get(log);
+        Thread closing = Thread.ofPlatform().unstarted(follower::stop);
+
+        lock.readLock().lock();
+        try {
+            closing.start();
+            await().atMost(TestCluster.PATIENCE).until(lock::hasQueuedThreads);
+            // So the cache counts as overfull.
+            field(SegmentedRaftLogCache.class, "maxCachedSegments").set(cache, -1);
+            await().atMost(TestCluster.PATIENCE).until(() -> {
+                eviction.signal();
+                return lock.hasQueuedThread(trimmer) || !trimmer.isAlive();
+            });
+        } finally {
+            lock.readLock().unlock();
+        }
+
+        assertThat(closing.join(TestCluster.PATIENCE.dividedBy(2))).as("it has closed").isTrue();
+    }
+
+    private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+        Field field = owner.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     /** Leaves the first node running alone, with an entry in whose place the others have committed another. */

@@ -16,6 +16,7 @@ import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.identity.NodeId;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,12 +30,14 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AwaitToRun;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis's state machine: it feeds committed entries to a {@link State}, on Ratis's applying thread. */
@@ -42,6 +45,7 @@ final class Applier extends BaseStateMachine {
     private static final CompletableFuture<Message> DONE = CompletableFuture.completedFuture(Message.EMPTY);
 
     private static final Duration QUIET_AFTER = Duration.ofSeconds(3);
+    private static final Field CACHE_EVICTION = Internals.field(SegmentedRaftLog.class, "cacheEviction");
 
     private final ReplicaHost host;
     private final State state;
@@ -58,6 +62,7 @@ final class Applier extends BaseStateMachine {
     /** Ratis may begin to apply before its constructor has returned. */
     private final CompletableFuture<SoleVoter> soleVoter = new CompletableFuture<>();
 
+    private volatile RaftServer.@Nullable Division division;
     private volatile @Nullable SnapshotInfo flushed;
     private volatile boolean closing;
     private volatile boolean logIsOutOfRoom;
@@ -157,6 +162,19 @@ final class Applier extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
         votes.standInFor(storage);
+        division = server.getDivision(group);
+    }
+
+    /**
+     * Ratis calls this just before it closes the log, whoever began the closing. It would then take the log's lock and wait
+     * for the thread that trims the log's cache, which may be waiting for that lock. So that thread is ended first.
+     */
+    @Override
+    public void close() {
+        RaftServer.Division opened = division;
+        if (opened != null) {
+            ((AwaitToRun) Internals.read(CACHE_EVICTION, opened.getRaftLog())).close();
+        }
     }
 
     @Override
