@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
@@ -130,8 +131,10 @@ class LogSegmentsTest {
         Gates.shut(follower.replica().orElseThrow());
         RaftLog log = Gates.serverOf(follower.replica().orElseThrow()).getRaftLog();
         var lock = (ReentrantReadWriteLock) field(RaftLogBase.class, "lock").get(log);
-        var eviction = (AwaitToRun) field(SegmentedRaftLog.class, "cacheEviction").get(log);
-        var trimmer = (Thread) ((AtomicReference<?>) field(AwaitToRun.class, "daemon").get(eviction)).get();
+        var eviction =
+                (AwaitToRun) field(SegmentedRaftLog.class, "cacheEviction").get(log);
+        var daemon = (AtomicReference<?>) field(AwaitToRun.class, "daemon").get(eviction);
+        var trimmer = (Thread) Objects.requireNonNull(daemon.get());
         Object cache = field(SegmentedRaftLog.class, "cache").get(log);
         Thread closing = Thread.ofPlatform().unstarted(follower::stop);
 
@@ -149,7 +152,9 @@ class LogSegmentsTest {
             lock.readLock().unlock();
         }
 
-        assertThat(closing.join(TestCluster.PATIENCE.dividedBy(2))).as("it has closed").isTrue();
+        assertThat(closing.join(TestCluster.PATIENCE.dividedBy(2)))
+                .as("it has closed")
+                .isTrue();
     }
 
     private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
