@@ -16,7 +16,6 @@ Otherwise they go on as before, since calls that are only stuck at a shard must 
 
 **Still open:** calls that have made fewer writes by then, because they read or compute first, or because each write takes very long. They look just like calls that are slow and write once, until they write.
 Refusing on that look would refuse calls of a function whenever ten of them are stuck, and waiting longer would make those late. Both break the promise that a fault disturbs no other call.
-Since [journal 880](880-thirty-long-writers-all-timed-out.md), those that find no room in time fail before their first writes, and are no longer left half done.
 
 ## Test
 

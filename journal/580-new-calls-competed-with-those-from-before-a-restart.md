@@ -21,7 +21,6 @@ calls are slow was considered and not built: calls that wait for a shard that is
 ## Test
 
 `SlowShardsTest.newCallsAreHeldBackUntilThoseFromBeforeTheStartHaveEnded` and `SlowStartTest.theLimitDoesNotRiseWhileOlderInvocationsWait` fail without the fix. No test covers the line that joins the two.
-The gate of [journal 880](880-thirty-long-writers-all-timed-out.md) does not cover it, since a call that waits for a lock shows no writes ahead.
 `SlowStartTest.aNodeThatIsStillSlowTakesNoMoreCallsThanItCanEndInTime` is expected to fail, and is only a model of the lock. [Journal 509](509-cold-nodes-end-invocations-late.md) has the runs.
 
 ## Cost

@@ -13,35 +13,26 @@ They were let begin because admission went by how often a function's *last* call
 
 ## Fix
 
-A call begins to write only when its node has room for all of its writes (`WriteGate`, `WriteBudget`). The room is what the calls that have begun make in 8 s, and a dry run counts the writes when room is short.
-A call that waits defers its acceptance, and gets 429 after 3 s. One that is accepted already waits while it can expect to end in time, and then fails without a write. That failure is a step at its home, so it cannot cut off a rival attempt that has begun.
-Such failures no longer teach a gateway that the function writes little. [The rule](../docs/load.md#one-admission-point) is in the documents.
+**None: one was built, and undone.** A gate let a call begin to write only when its node had room for all of its writes, as counted by a dry run. Calls that waited got 429 after 3 s, or, if they were accepted already, failed without a write.
+On the case above it left none half done: 9 succeeded, 19 were refused and 2 failed untouched.
 
-What failed on the way:
+## What was tried against it
 
-- Failing short accepted calls by the forecast broke `OverloadTest`. Those now never wait.
-- A count that stopped by the clock took long calls for short ones under overload, and 350 of 600 were left half done. It now stops by the work that it has seen.
-- Without `BurstGate`, 541 of 600 were accepted before they reached their first writes, and failed untouched. So it stays.
+A second reader ran four bursts on seven nodes and eight cores, once without the gate and once with it. The second burst meets a kill, and the third a split and a pause. The figures are succeeded, refused and failed.
 
-**Still open:** a node knows only of the calls that it has let begin, and an idle one must let one begin. With seven nodes on about four cores, where one call alone took 17.6 s, seven began and none ended.
-Only a budget for the whole cluster could prevent that, and one was not built. Nor does the count see writes that follow a first write and then long work, and a node with room for many calls of 200 writes lets them begin uncounted.
+| Burst | Without the gate | With it |
+|---|---|---|
+| 150 of 40 writes | 150, 0, 0 | 39, 89, 22 |
+| 30 of 200 | 0, 0, 30 | 7, 18, 5 |
+| 300 of 20 | 229, 71, 0 | 101, 168, 31 |
+| 80 of 60 | 80, 0, 0 | 27, 53, 0 |
+
+So it failed accepted calls in bursts that the cluster carries whole without it. On cores that a second cluster shared, it also left seven calls half done, since every idle node lets one begin.
 
 ## Test
 
-`WriteGateTest` and `WriteBudgetTest`. With the gate letting everything through, seven of the ten cases of the first fail. `WriteBudgetTest.nodesThatShareTheirCoresBeginNoMoreThanTheyCanEndTogether` is expected to fail, and is only a model.
-
-The first reproduction could not be repeated on eight free cores. These runs had four nodes on six cores that other work shared, with the C1 compiler only, and one call of 100 writes alone took 5 to 7 s.
-Some are from before the last changes.
-
-| Burst | Succeeded | Refused | Failed untouched | Half done |
-|---|---|---|---|---|
-| 30 of 200 writes, two runs | 8, 4 | 20, 21 | 2, 5 | 0, 0 |
-| 150 of 40 | 54 | 96 | 0 | 0 |
-| 100 of 100, which compute first | 14 | 67 | 19 | 0 |
-| 600 of 100, on new nodes beside a build | 1 | 357 | 234 | 8 |
+The gate's tests went with it.
 
 ## Cost
 
-While others write on its node, a call may be run dry from its first write on, for up to 250 ms of CPU time and 1 MiB of reads, and a long one twice. The effect on peak throughput was not measured.
-A call that takes over 6 s alone is its node's only long writer, even if the cluster could carry more, and the others get 429. An attempt that moves after its first write sends one more message for each write.
-A continuation's luggage has two new fields.
+None.

@@ -17,7 +17,6 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.attempt.WriteGate;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
@@ -43,7 +42,6 @@ import dev.driftwood.invocation.host.Shipping;
 import dev.driftwood.invocation.host.SlowStart;
 import dev.driftwood.invocation.host.Tasks;
 import dev.driftwood.invocation.host.WorkerPool;
-import dev.driftwood.invocation.host.WriteNews;
 import dev.driftwood.invocation.memory.CompilerMemory;
 import dev.driftwood.invocation.memory.Lodgings;
 import dev.driftwood.invocation.memory.SpillFolder;
@@ -187,7 +185,6 @@ public final class InvocationService implements AutoCloseable {
                 workers,
                 () -> workers.waitFor(true),
                 System::nanoTime);
-        WriteGate writeGate = WriteNews.gateOn(transport);
         var handler = new EffectHandler(
                 placement,
                 shipping,
@@ -195,11 +192,10 @@ public final class InvocationService implements AutoCloseable {
                 store,
                 commits,
                 dryRun,
-                writeGate,
                 new Forks(tasks),
                 reuse,
                 new CapturedOutputs(drafts));
-        reports = new Reports(transport, cluster.maps(), claims, tasks, workers, writeGate);
+        reports = new Reports(transport, cluster.maps(), claims, tasks, workers);
         var host = new Host(
                 new Journey.Stop(transport.self().name(), habits, effectCounter(metrics)),
                 handler,

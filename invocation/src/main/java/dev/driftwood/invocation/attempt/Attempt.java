@@ -18,8 +18,6 @@ import dev.driftwood.invocation.wire.Request;
 import dev.driftwood.invocation.wire.TaskEnding;
 import dev.driftwood.invocation.wire.TaskOrder;
 import dev.driftwood.invocation.wire.Verdict;
-import dev.driftwood.invocation.wire.WritePermit;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -50,9 +48,6 @@ public final class Attempt {
     private Prefix.@Nullable Builder leading;
     private boolean reused;
     private boolean isRetry;
-    private Duration ageAtStart = Duration.ZERO;
-    private @Nullable WritePermit permit;
-    private volatile boolean isWaitingToWrite;
     private boolean hasMetSilence;
     private Optional<String> fallbackReason = Optional.empty();
     private @Nullable HeldWrite held;
@@ -76,7 +71,6 @@ public final class Attempt {
                 History.replaying(granted.getIntentsList(), granted.getMark()),
                 Journey.begin(here, granted.getEntry().getRequest().getCode().getHash()));
         attempt.isRetry = granted.getEntry().getAttempts() > 1;
-        attempt.ageAtStart = Duration.ofMillis(granted.getEntry().getAgeMillis());
         return attempt;
     }
 
@@ -101,8 +95,6 @@ public final class Attempt {
         attempt.reused = luggage.getReused();
         attempt.capture = luggage.getCapture();
         attempt.isRetry = luggage.getIsRetry();
-        attempt.ageAtStart = Duration.ofMillis(luggage.getAgeAtStartMillis());
-        attempt.permit = luggage.hasPermit() ? luggage.getPermit() : null;
         attempt.task = luggage.hasTask() ? luggage.getTask() : null;
         return attempt;
     }
@@ -114,14 +106,12 @@ public final class Attempt {
                         leading == null ? request.toBuilder().clearArguments().build() : request)
                 .setHistory(history.pack())
                 .setIsRetry(isRetry)
-                .setAgeAtStartMillis(ageAtStart.toMillis())
                 .setElapsedMicros(journey.elapsedMicros())
                 .setReused(reused);
         if (isAccepted()) {
             luggage.setNumber(number().toWire());
         }
         task().ifPresent(luggage::setTask);
-        permit().ifPresent(luggage::setPermit);
         if (request.hasCapture()) {
             luggage.setCapture(capture);
         }
@@ -152,29 +142,6 @@ public final class Attempt {
     /** Whether it is to finish what an earlier attempt has begun to write. Its invocation may have little time left. */
     public boolean finishesWrites() {
         return isRetry && history.isBoundByIntents();
-    }
-
-    /** About how much of its invocation's time has been used. */
-    Duration age() {
-        return ageAtStart.plusNanos(System.nanoTime() - journey.beganAtNanos());
-    }
-
-    /** Present once a {@link WriteGate} has let it through. */
-    Optional<WritePermit> permit() {
-        return Optional.ofNullable(permit);
-    }
-
-    void permit(WritePermit granted) {
-        permit = granted;
-    }
-
-    /** Whether it is at a {@link WriteGate}, and so had better not be accepted yet. Any thread may ask. */
-    public boolean isWaitingToWrite() {
-        return isWaitingToWrite;
-    }
-
-    void setWaitingToWrite(boolean isWaiting) {
-        isWaitingToWrite = isWaiting;
     }
 
     void stopAtSilence() {

@@ -8,7 +8,6 @@ import dev.driftwood.store.object.StoreException;
 final class Doomed extends Exception {
     private static final String DIVERGED = "replay_diverged";
     private static final String SLOW_ENGINE = "slow_engine";
-    private static final String TIMED_OUT = "timed_out";
 
     private final Fault fault;
 
@@ -34,15 +33,6 @@ final class Doomed extends Exception {
                 .map(Doomed::slowEngine)
                 .orElseGet(() -> of(Outcome.Failed.CPU_LIMIT, "one of its attempts used all of its CPU time", true))
                 .fault();
-    }
-
-    /** Whether a rival attempt that has gone further must be left to finish. */
-    boolean isOnlyIfUnwritten() {
-        return fault.getCode().equals(TIMED_OUT);
-    }
-
-    static Doomed noTimeToWrite() {
-        return of(TIMED_OUT, "the cluster is overloaded, and it could not begin to write in time", false);
     }
 
     static Doomed diverged() {

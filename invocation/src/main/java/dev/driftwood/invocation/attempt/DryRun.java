@@ -30,8 +30,7 @@ import java.util.function.Supplier;
  * meantime. Then a call is refused that might have succeeded, or it writes and is suspended. Whenever the copy cannot go
  * on, the attempt proceeds.
  *
- * <p>A whole call can be run in the same way, to count its writes before it is admitted. The {@link WriteGate} has those that lie ahead of
- * an attempt counted.
+ * <p>A whole call can be run in the same way, to count its writes before it is admitted.
  */
 public record DryRun(
         ContinuationCopier copier,
@@ -61,8 +60,7 @@ public record DryRun(
         }
         long endsAt = nanoTime.getAsLong() + TIME_LIMIT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
-            var run = new Run(
-                    attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy(), workers);
+            var run = new Run(attempt, session, new WriteOverlay(store), _ -> isOver(attempt, endsAt) || isBusy());
             attempt.heldWrite().ifPresent(run.overlay::apply);
             var _ = run.toItsEnd(session.copy(rest));
         } catch (Superseded | StoreException _) {
@@ -75,35 +73,12 @@ public record DryRun(
         long endsAt = nanoTime.getAsLong() + TIME_TO_COUNT.toNanos();
         try (var session = copier.open(attempt, () -> isOver(attempt, endsAt))) {
             var run = new Run(
-                    attempt,
-                    session,
-                    new WriteOverlay(store),
-                    writes -> writes >= limit || isOver(attempt, endsAt),
-                    workers);
+                    attempt, session, new WriteOverlay(store), writes -> writes >= limit || isOver(attempt, endsAt));
             var _ = run.toItsEnd(workers.run(attempt, session.starter()));
             return OptionalLong.of(run.writes);
         } catch (Superseded | StoreException | ShardUnavailable _) {
             return OptionalLong.empty();
         }
-    }
-
-    /**
-     * Counts the writes that the attempt would make from its first, which it is about to save.
-     *
-     * @throws ShardUnavailable if the function would need such a shard
-     */
-    WriteCount countWritesAhead(Attempt attempt, Continuation rest, Duration timeBeyondSeveral) {
-        var count = new WriteCount(new WriteOverlay(store), workers, timeBeyondSeveral, nanoTime);
-        try (var session = copier.open(attempt, () -> attempt.isCancelled() || count.hasTurnedToOtherWork())) {
-            var run = new Run(
-                    attempt, session, count.overlay(), _ -> attempt.isCancelled() || count.stopsAfterEffect(), count);
-            attempt.heldWrite().ifPresent(count.overlay()::apply);
-            var _ = run.toItsEnd(session.copy(rest));
-            count.complete();
-        } catch (Superseded | StoreException _) {
-            // The count says how far it came.
-        }
-        return count;
     }
 
     private boolean isBusy() {
@@ -120,20 +95,13 @@ public record DryRun(
         private final ContinuationCopier.Session session;
         private final WriteOverlay overlay;
         private final LongPredicate mustStopAfter;
-        private final Workers turns;
         private long writes;
 
-        Run(
-                Attempt attempt,
-                ContinuationCopier.Session session,
-                WriteOverlay overlay,
-                LongPredicate mustStopAfter,
-                Workers turns) {
+        Run(Attempt attempt, ContinuationCopier.Session session, WriteOverlay overlay, LongPredicate mustStopAfter) {
             this.attempt = attempt;
             this.session = session;
             this.overlay = overlay;
             this.mustStopAfter = mustStopAfter;
-            this.turns = turns;
             grants = Grants.of(attempt.request().getCode());
         }
 
@@ -153,7 +121,7 @@ public record DryRun(
         private Step resume(Continuation rest, Answer answer) {
             return mustStopAfter.test(writes)
                     ? Step.Abandoned.CANCELLED
-                    : turns.run(attempt, () -> rest.resume(answer));
+                    : workers.run(attempt, () -> rest.resume(answer));
         }
 
         private Answer answer(Effect effect, Continuation rest, Scratch scratch) throws Superseded {

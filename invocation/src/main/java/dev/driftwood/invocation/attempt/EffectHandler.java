@@ -28,7 +28,6 @@ public record EffectHandler(
         StoreEffects store,
         CommitProtocol commits,
         DryRun dryRun,
-        WriteGate gate,
         Forks forks,
         PrefixListener followers,
         CapturedOutputs outputs) {
@@ -46,10 +45,9 @@ public record EffectHandler(
                     continue;
                 }
                 if (attempt.heldWrite().isPresent()) {
-                    prepareToWrite(attempt, rest);
-                    commits.saveHeldWrite(attempt);
-                    gate.noteWrite(attempt);
+                    dryRun.checkBeforeWriting(attempt, rest);
                 }
+                commits.saveHeldWrite(attempt);
                 while (placement.choose(effect, rest, attempt.journey()) instanceof Place.At(var node)) {
                     if (courier.ship(node, attempt, rest)) {
                         store.missed(effect);
@@ -87,18 +85,10 @@ public record EffectHandler(
             case Effect.Look _ -> throw new IllegalStateException("a turn does not end at a look");
             case Effect.Fork fork -> forks.answer(attempt, fork, rest);
             case Effect.Mutation mutation -> {
-                prepareToWrite(attempt, rest);
-                Answer answer = commits.writeOnce(attempt, mutation);
-                gate.noteWrite(attempt);
-                yield answer;
+                dryRun.checkBeforeWriting(attempt, rest);
+                yield commits.writeOnce(attempt, mutation);
             }
         };
-    }
-
-    /** The first write is the last chance to stop without a trace. */
-    private void prepareToWrite(Attempt attempt, Continuation rest) throws Doomed, Superseded {
-        gate.pass(attempt, rest, dryRun);
-        dryRun.checkBeforeWriting(attempt, rest);
     }
 
     /** Returns the invocation's entry if it ended here, and its gateway should be told. */
@@ -107,18 +97,14 @@ public record EffectHandler(
             forks.runTask(attempt, () -> handle(attempt, first));
             return Optional.empty();
         }
-        boolean hasMoved = false;
         try {
             try {
                 Optional<Step.Finished> end = handle(attempt, first);
-                hasMoved = end.isEmpty();
-                return hasMoved
+                return end.isEmpty()
                         ? Optional.empty()
                         : commits.finish(attempt, end.get().outcome());
             } catch (Doomed doomed) {
-                return doomed.isOnlyIfUnwritten()
-                        ? commits.steps().failUnwritten(attempt, doomed.fault())
-                        : commits.steps().giveUp(attempt, doomed.faultOf(attempt));
+                return commits.steps().giveUp(attempt, doomed.faultOf(attempt));
             } catch (ShardUnavailable unavailable) {
                 commits.steps().block(attempt, unavailable.blocked());
                 return Optional.empty();
@@ -133,9 +119,6 @@ public record EffectHandler(
             return Optional.empty();
         } finally {
             attempt.takeHeldWrite().ifPresent(HeldWrite::close);
-            if (!hasMoved) {
-                gate.release(attempt);
-            }
         }
     }
 

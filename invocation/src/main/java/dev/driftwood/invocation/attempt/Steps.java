@@ -57,12 +57,6 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
         return closing.giveUp(attempt.number(), fault);
     }
 
-    /** Unlike giving up, this is a step, so home denies it if a rival has been granted a write in its place. */
-    Optional<Entry> failUnwritten(Attempt attempt, Fault fault) throws Superseded, HomeUnreachable {
-        Ending ending = Ending.newBuilder().setFault(fault).build();
-        return finish(attempt, ending, Optional.empty()) instanceof Finish.Ended(var entry) ? entry : Optional.empty();
-    }
-
     /** Has the send refused if it is not accepted yet. Otherwise home waits for the shard before it tries again. */
     void block(Attempt attempt, Blocked at) throws Superseded, HomeUnreachable {
         Blocked blocked = at.toBuilder()

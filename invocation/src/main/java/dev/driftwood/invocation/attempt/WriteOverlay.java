@@ -26,19 +26,9 @@ final class WriteOverlay {
     private final StoreEffects store;
     private final Map<String, Answer> writtenKeys = new HashMap<>();
     private final Map<Long, Content> contentsByVersion = new HashMap<>();
-    private long readBytes;
 
     WriteOverlay(StoreEffects store) {
         this.store = store;
-    }
-
-    /** Those whose conditions held. */
-    int writes() {
-        return contentsByVersion.size();
-    }
-
-    long readBytes() {
-        return readBytes;
     }
 
     Answer lookUp(String key) {
@@ -70,7 +60,6 @@ final class WriteOverlay {
     }
 
     Answer read(Effect.Read read, Scratch scratch) throws Superseded {
-        readBytes += read.length();
         Content content = contentsByVersion.get(read.version());
         if (content == null) {
             return store.read(read, scratch);

@@ -213,14 +213,7 @@ public final class InvocationAdmission {
     }
 
     public void learnFrom(Entry ended) {
-        // One that found no room to write shows neither that there is room, nor how often its function writes.
-        boolean isUntried = ended.getWritesCount() == 0
-                && ended.getEnding().hasFault()
-                && !ended.getEnding().getFault().getOfFunction();
-        backlogs.remove(SendId.of(ended.getRequest()), !isUntried);
-        if (isUntried) {
-            return;
-        }
+        backlogs.remove(SendId.of(ended.getRequest()), true);
         var last =
                 new UsualCost(ended.getWritesCount(), (double) ended.getEnding().getCpuMicros());
         usualCosts.asMap().merge(ended.getRequest().getCode().getHash(), last, UsualCost::after);

@@ -11,7 +11,6 @@ import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.invocation.attempt.Attempt;
 import dev.driftwood.invocation.attempt.Gateways;
 import dev.driftwood.invocation.attempt.TaskRunner;
-import dev.driftwood.invocation.attempt.WriteGate;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.Recovery;
 import dev.driftwood.invocation.wire.FirstStep;
@@ -42,20 +41,12 @@ public final class Reports {
     private final Gateways gateways;
     private final TaskRunner tasks;
     private final WorkerPool workers;
-    private final WriteGate writes;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
     private final Set<InvocationNumber> due = ConcurrentHashMap.newKeySet();
     private final ExcusedAttempts excused = new ExcusedAttempts();
 
-    public Reports(
-            Transport transport,
-            MapCache maps,
-            Gateways gateways,
-            TaskRunner tasks,
-            WorkerPool workers,
-            WriteGate writes) {
+    public Reports(Transport transport, MapCache maps, Gateways gateways, TaskRunner tasks, WorkerPool workers) {
         this.workers = workers;
-        this.writes = writes;
         this.tasks = tasks;
         this.transport = transport;
         this.maps = maps;
@@ -78,8 +69,7 @@ public final class Reports {
 
     /** Whether calls of the module with this hash fill this node, so that an attempt of one may be late to report. */
     boolean isCrowdedBy(String code) {
-        return workers.crowding().codes().contains(code)
-                || writes.crowdedCodes().contains(code);
+        return workers.crowding().codes().contains(code);
     }
 
     public int attemptsHere() {
@@ -89,13 +79,11 @@ public final class Reports {
     /** Call this a few times a second. It never waits. */
     public void send() {
         WorkerPool.Crowding crowding = workers.crowding();
-        Set<String> shortOfWrites = writes.crowdedCodes();
         for (Visit visit : visits) {
             Attempt attempt = visit.attempt();
-            boolean isHeldBack = crowding.holdsBack(attempt)
-                    || attempt.isWaitingToWrite()
-                    || shortOfWrites.contains(attempt.journey().code());
-            if (!isHeldBack || attempt.isAccepted() || attempt.task().isPresent()) {
+            if (!crowding.holdsBack(attempt)
+                    || attempt.isAccepted()
+                    || attempt.task().isPresent()) {
                 noteIfDue(visit);
             } else if (!visit.lodger().isCancelled()) {
                 Thread.startVirtualThread(

@@ -102,7 +102,6 @@ class ReplayNearTheCpuLimitTest {
                 store,
                 new CommitProtocol(store, new Steps(homes, (_, _) -> Optional.empty(), new Closing(homes, calls))),
                 new DryRun(always(ContinuationCopier.class, "unused"), store, workers, () -> Duration.ZERO, () -> 0),
-                new WriteGate("s0", new WriteBudget(() -> 0), (_, _) -> {}),
                 new Forks(always(TaskRunner.class, "unused")),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));

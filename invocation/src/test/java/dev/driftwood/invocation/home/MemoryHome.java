@@ -40,7 +40,7 @@ public final class MemoryHome implements GroupCalls {
     }
 
     @Override
-    public synchronized ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
         Runnable event = delay;
         delay = () -> {};
         event.run();
@@ -48,7 +48,7 @@ public final class MemoryHome implements GroupCalls {
     }
 
     @Override
-    public synchronized ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+    public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
         return new HomeMachine().query(query, table, CONTEXT);
     }
 }

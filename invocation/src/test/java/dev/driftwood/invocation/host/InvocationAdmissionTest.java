@@ -110,16 +110,6 @@ class InvocationAdmissionTest {
     }
 
     @Test
-    void callsThatFoundNoRoomToWriteDoNotMakeTheirFunctionLookCheap() {
-        learn(100);
-        Entry.Builder untried = Entry.newBuilder().setRequest(request("photos/any"));
-        untried.getEndingBuilder().getFaultBuilder().setCode("timed_out");
-        IntStream.range(0, 50).forEach(_ -> admission.learnFrom(untried.build()));
-
-        assertThat(admittedOfAHundred(Duration.ofMillis(80))).isBetween(10L, 20L);
-    }
-
-    @Test
     void aFloodOfAFunctionThatWritesOftenIsBoundedBeforeAnyDelayShows() {
         learn(100);
 

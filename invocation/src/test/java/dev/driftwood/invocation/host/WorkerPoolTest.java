@@ -111,7 +111,7 @@ class WorkerPoolTest {
         try (Transport transport = LoneTransport.open();
                 var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool);
                 Lodger lodger = lodgings.newLodger(0, early::heapBytes)) {
-            var reports = new Reports(transport, null, gateway, null, pool, WriteNews.gateOn(transport));
+            var reports = new Reports(transport, null, gateway, null, pool);
             reports.add(new Visit(early, lodger));
             reports.send();
 

@@ -22,8 +22,6 @@ import dev.driftwood.invocation.attempt.EffectHandler;
 import dev.driftwood.invocation.attempt.Forks;
 import dev.driftwood.invocation.attempt.Steps;
 import dev.driftwood.invocation.attempt.StoreEffects;
-import dev.driftwood.invocation.attempt.WriteBudget;
-import dev.driftwood.invocation.attempt.WriteGate;
 import dev.driftwood.invocation.home.BlockedSends;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
@@ -77,7 +75,6 @@ final class SimulatedNode implements Recovery.Runner {
     private final Homes homes;
     private final SimulatedTasks forkedTasks;
     private final EffectHandler handler;
-    private long idleNanos;
     private final Recovery.Surroundings surroundings;
     private final Map<ShardId, Recovery> recoveries = new HashMap<>();
     private final Map<Long, Send> sends = new HashMap<>();
@@ -115,11 +112,6 @@ final class SimulatedNode implements Recovery.Runner {
                 new CommitProtocol(store, new Steps(homes, this::claim, closing)),
                 new DryRun(
                         (_, _) -> new SharedValue(), store, this::compute, () -> cores.waitForOne(), world.time::now),
-                // The gate waits on the real clock, so here each call finds the budget as an idle node has it.
-                new WriteGate(
-                        "",
-                        new WriteBudget(() -> idleNanos += Duration.ofMinutes(1).toNanos()),
-                        (_, _) -> {}),
                 new Forks(forkedTasks),
                 (_, _, _) -> {},
                 new CapturedOutputs((_, _) -> false));
