@@ -31,7 +31,7 @@ So it failed accepted calls in bursts that the cluster carries whole without it.
 
 ## Test
 
-The gate's tests went with it.
+`InvocationAdmissionTest.aBurstOfCallsThatWriteOftenIsRefusedThoughEachGatewaySeesFew` is expected to fail. It shows the admission at one gateway, and not the timeouts.
 
 ## Cost
 

@@ -31,3 +31,6 @@ One more call to each storage node. Such a revival now waits for a node that is 
 A newcomer may lack object files, which then have to come from the retired holders' disks. That was not staged.
 
 While the map's group is down, a named node that is silent is taken for gone, as the operator has said. Its copy is passed over, even if it has just revived that group and told nobody. So keep the named nodes running.
+
+A later reader revived a cluster from retired copies four times on real nodes, and each kept its newest values. Twice a restored node still [waited for its witnesses](158-what-cannot-be-told-apart.md) after that,
+though they had been named as gone, probably because only the nodes that revive a group are told. Its log advises `trust`. That was not mended.

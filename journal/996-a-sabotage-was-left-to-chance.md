@@ -1,4 +1,4 @@
-# 996. A sabotage was left to chance
+# A sabotage was left to chance
 
 ## How it showed
 

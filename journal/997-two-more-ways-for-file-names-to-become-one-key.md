@@ -1,4 +1,4 @@
-# 997. Two more ways for file names in forms to become one key
+# Two more ways for file names in forms to become one key
 
 ## How it showed
 
@@ -7,7 +7,7 @@ such as `_.jpg`, got the fallback's key, which other files share. And a valid na
 
 ## Cause
 
-[The earlier fix](861-escaped-file-names-in-forms-became-one-key.md) knew one of the parser's two lenient decodings. The parser keeps whichever of the two parameters comes last, and the search for `filename*` did not skip quoted strings.
+[The earlier fix](861-escaped-file-names-became-one-key.md) knew one of the parser's two lenient decodings. The parser keeps whichever of the two parameters comes last, and the search for `filename*` did not skip quoted strings.
 
 ## Fix
 

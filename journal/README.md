@@ -484,6 +484,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [612](612-what-the-fixes-cost-invocations.md) | What the fixes cost invocations |
 | [823](823-a-mended-log-was-logged-as-an-error.md) | A damaged log that was mended was logged as an error |
 | [824](824-campaigns-on-eight-shared-cores.md) | Campaigns still break promises of time on eight shared cores (open) |
+| [996](996-a-sabotage-was-left-to-chance.md) | A sabotage was left to chance |
+| [997](997-two-more-ways-for-file-names-to-become-one-key.md) | Two more ways for file names in forms to become one key |
 
 ### Other bugs
 

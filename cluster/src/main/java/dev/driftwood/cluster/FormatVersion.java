@@ -50,6 +50,7 @@ public enum FormatVersion {
     V33(
             "dd4f4f0ccba6",
             "Eras from the clock, retired copies, slots of triggers, permits to write, rehearsals, and what emptied replicas say"),
+    V34("b0000c134741", "No permits to write"),
     ;
 
     private final String fingerprint;

@@ -160,13 +160,26 @@ class InvocationAdmissionTest {
         assertThat(admittedOfABurstWhoseFirstHasWritten(0)).as("calls admitted").isLessThanOrEqualTo(20);
     }
 
+    /** Each of seven gateways gets four calls of 200 writes. A cluster that makes 170 writes a second finishes 18 in time. */
+    @Test
+    @ExpectedToFail(issue = "A few dozen calls that write very often can all be left half done", with = "calls admitted")
+    void aBurstOfCallsThatWriteOftenIsRefusedThoughEachGatewaySeesFew() {
+        learn(0);
+
+        assertThat(7 * admittedOfABurst(4, 12)).as("calls admitted").isLessThanOrEqualTo(18);
+    }
+
     private long admittedOfABurstWhoseFirstHasWritten(int writes) {
+        return admittedOfABurst(100, writes);
+    }
+
+    private long admittedOfABurst(int calls, int writesOfTheFirst) {
         Entry first = Entry.newBuilder()
                 .setRequest(request("photos/any"))
-                .setIntents(writes)
+                .setIntents(writesOfTheFirst)
                 .build();
         var gate = new BurstGate(admission, _ -> Optional.of(first), Runnable::run);
-        List<Request> sends = IntStream.range(0, 100)
+        List<Request> sends = IntStream.range(0, calls)
                 .mapToObj(
                         seed -> request("photos/any").toBuilder().setSeed(seed).build())
                 .toList();
