@@ -162,7 +162,9 @@ class InvocationAdmissionTest {
 
     /** Each of seven gateways gets four calls of 200 writes. A cluster that makes 170 writes a second finishes 18 in time. */
     @Test
-    @ExpectedToFail(issue = "A few dozen calls that write very often can all be left half done", with = "calls admitted")
+    @ExpectedToFail(
+            issue = "A few dozen calls that write very often can all be left half done",
+            with = "calls admitted")
     void aBurstOfCallsThatWriteOftenIsRefusedThoughEachGatewaySeesFew() {
         learn(0);
 
