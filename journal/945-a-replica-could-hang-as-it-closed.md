@@ -1,4 +1,4 @@
-# 945. A replica could hang as it closed, and its node then stopped itself
+# A replica could hang as it closed, and its node then stopped itself
 
 ## How it showed
 

@@ -240,6 +240,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [942](942-a-shard-that-stopped-in-a-move-could-not-be-revived.md) | A shard that stopped in the middle of a move could not be revived |
 | [943](943-a-stall-put-off-the-collection-of-garbage.md) | A stall put off the collection of garbage for fifty times as long |
 | [944](944-a-short-segment-closed-its-replica-again-and-again.md) | A segment that was shorter than its name closed its replica again and again |
+| [945](945-a-replica-could-hang-as-it-closed.md) | A replica could hang as it closed, and its node then stopped itself |
 
 ### Continuations, files and the sandbox
 
