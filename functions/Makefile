@@ -8,6 +8,8 @@
 #   make native   BUILD/native/NAME: the same C, on Debian's own builds of those codecs, SIMD included
 #
 # WITHOUT="h264 hevc aac", or any part of that list, leaves out the decoders of formats that carry patents.
+# It is off because such sources, HEIC photos among them, then fail as bad_media. Set it if you need a licence for them and
+# have none. What it saves in size was not measured (journal 89).
 
 BUILD ?= $(abspath ../build)
 FUNCTIONS := $(basename $(notdir $(wildcard shipped/*.c)))

@@ -5,6 +5,10 @@ import picocli.CommandLine.Option;
 
 /** {@code --json}: whether a command's answer is for a program or for a person. */
 public final class Output {
+    /**
+     * Gives a script fields to parse, so use it in scripts. It is off because people read the plain form more easily.
+     * Nothing was measured, and no journal entry covers it.
+     */
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 

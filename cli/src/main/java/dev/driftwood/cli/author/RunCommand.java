@@ -45,6 +45,10 @@ public final class RunCommand implements Callable<Integer> {
             description = "The object BUCKET/KEY is the file DIR/BUCKET/KEY. Writes change it.")
     Path folder;
 
+    /**
+     * Shows why a function is dear to move, so use it to shrink a continuation (journal 09). It is off because it
+     * prints a line for each effect. Its gain was not measured.
+     */
     @Option(names = "--trace", description = "Show each effect, and the size of the continuation that it would ship.")
     boolean trace;
 

@@ -46,15 +46,27 @@ final class BenchOptions {
     @Nullable
     Path json;
 
+    /**
+     * Ends sooner, with a quarter of the objects and of the warm-up. It is off because nodes may then still be warming
+     * up (journal 80). Use it to compare two commits. The time that it saves was not measured.
+     */
     @Option(names = "--short", description = "Fewer objects and shorter runs.")
     boolean brief;
 
     @Mixin
     ClusterOptions lab;
 
+    /**
+     * Needs no root for the network. It is off because thin uplinks are what shipping a function is for: the lead over
+     * sharp was 2.85 times with them and 1.15 without (journal 49). Use it without root, or to measure CPU alone.
+     */
     @Option(names = "--unshaped", description = "No namespaces and no uplinks.")
     boolean unshaped;
 
+    /**
+     * Needs no root for memory. It is off because a node that outgrows its memory would go unnoticed. Use it where
+     * control groups cannot be made. Journal 612 ran with it, but its effect was not measured.
+     */
     @Option(names = "--uncapped", description = "No memory caps.")
     boolean uncapped;
 
@@ -88,6 +100,10 @@ final class BenchOptions {
                     + " thumbnails, previews, transcodes and sheets. Default: reference.")
     String mixName = "reference";
 
+    /**
+     * Measures clients that do not route their ids, so use it if yours do not. It gains no speed, and is off because
+     * such calls make three commits and not one: 305 calls a second against 316, in one run each (journal 80).
+     */
     @Option(names = "--plain-keys", description = "Do not route the invocations' ids to their outputs.")
     boolean plainKeys;
 

@@ -60,6 +60,10 @@ final class OutageCommand implements Callable<Integer> {
             description = "Restarts that age the cluster. Default: ${DEFAULT-VALUE}.")
     int restarts = 3;
 
+    /**
+     * Reaches the outage sooner. It is off because some bugs show only in a cluster that has a history (journal 76).
+     * Use it to study one long outage, as journal 95 did. The time that it saves was not measured.
+     */
     @Option(names = "--no-repairs", description = "Do not replace a disk and a node first.")
     boolean noRepairs;
 

@@ -24,6 +24,10 @@ public final class DrainCommand implements Runnable {
     @Parameters(paramLabel = "NODE", description = "As ./driftwood status names it.")
     String name;
 
+    /**
+     * Frees the caller while the replicas move. It is off so that a return means that the node may be stopped. Use it
+     * in a script that watches the status itself. Nothing was measured, and no journal entry covers it.
+     */
     @Option(names = "--async", description = "Return once the drain has begun.")
     boolean async;
 

@@ -37,9 +37,17 @@ public final class InvokeCommand implements Runnable {
     @Nullable
     String key;
 
+    /**
+     * Frees the caller, so use it if the outcome will be fetched later. It is off because most callers want the
+     * outcome, and such a call cannot start before its acceptance is committed (journal 35). Its gain was not measured.
+     */
     @Option(names = "--async", description = "Return once it is accepted, and print its id.")
     boolean async;
 
+    /**
+     * Shows where a call ran and waited, so use it on a slow one. It is off because the record buries the result.
+     * Nothing was measured, and no journal entry covers it.
+     */
     @Option(names = "--trace", description = "Print the whole record, with the nodes that the function visited.")
     boolean trace;
 

@@ -38,6 +38,10 @@ public final class KeyCommand {
         @Option(names = "--invoke", paramLabel = "FUNCTION", description = "May invoke this function, or '*'.")
         List<String> invoke = new ArrayList<>();
 
+        /**
+         * Lets a scraper or a dashboard do without the owner's token, so give it to their keys. It is off because a key
+         * has only the rights that it is given. Nothing was measured, and no journal entry covers it.
+         */
         @Option(names = "--monitor", description = "May see metrics, the console and the cluster's state.")
         boolean monitor;
 

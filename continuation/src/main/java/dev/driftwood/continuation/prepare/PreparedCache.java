@@ -27,7 +27,11 @@ import java.util.stream.Stream;
  * entries that were used least recently are deleted.
  */
 public record PreparedCache(Path folder, long maxBytes) {
-    /** The system property that names the folder. Without it, nothing is cached. */
+    /**
+     * The system property that names the folder. A hit saves preparing, which took 1 s for a small function and 9 s for
+     * {@code preview} (journal 08). Without it nothing is cached, since a cluster keeps what it has prepared in its
+     * store. Set it where many new clusters deploy the same modules, as the lab does.
+     */
     public static final String PROPERTY = "driftwood.prepared.cache";
 
     private static final long USUAL_MAX_BYTES = 1L << 30;

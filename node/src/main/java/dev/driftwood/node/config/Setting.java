@@ -13,15 +13,38 @@ enum Setting {
     DATA_DIR("data_dir"),
     MEMORY("memory"),
     LOG_LEVEL("log.level"),
+    /**
+     * Lets a collector search the log by field, such as an invocation's id. It is off because people read plain lines
+     * more easily, so turn it on where a program reads them. Neither gain nor cost was measured, and no journal entry
+     * covers it.
+     */
     LOG_JSON("log.json"),
     PEER_ADDRESS("peer.address"),
     PEER_LISTEN("peer.listen"),
     HTTP_LISTEN("http.listen"),
+    /**
+     * Gives each bucket a host name, which many S3 clients use by default. It is off because a node cannot guess the
+     * names, and a wrong guess misreads the key. Set it once a DNS name leads to the cluster. Nothing was measured
+     * (journal 64).
+     */
     HTTP_DOMAINS("http.domains"),
+    /**
+     * With the next two, turns on TLS, which hides traffic and proves each peer's name. It is off because only the
+     * operator can supply certificates. Turn it on for any port beyond loopback. Both ends together then spend 3.0 to
+     * 3.9 s of CPU on a GiB, against 1.9 to 2.3 s, and about 10 µs more on a small call (journal 25).
+     */
     TLS_CA("tls.ca"),
     TLS_CERTIFICATE("tls.certificate"),
     TLS_KEY("tls.key"),
+    /**
+     * Shuts out a stolen certificate, even on open connections. It is off because it needs TLS between peers, and a
+     * file on every node. Set it whenever peers use TLS. Its cost in time was not measured (journal 25).
+     */
     TLS_REVOKED("tls.revoked"),
+    /**
+     * Lets a port beyond loopback go without TLS, which saves 1 to 2 ms of CPU for each MiB (journal 25). It is off so
+     * that no omission exposes tokens and objects. Turn it on only for a network that you trust.
+     */
     PLAINTEXT("tls.plaintext"),
     SEEDS("cluster.seeds"),
     SECRET("cluster.secret", Kind.SECRET),
@@ -42,6 +65,11 @@ enum Setting {
     RENDITIONS_CACHE("renditions.cache"),
     RENDITIONS_KEEP("renditions.keep"),
     RENDITIONS_MAX_AGE("renditions.max_age"),
+    /**
+     * Shows each invocation's hops as an OpenTelemetry trace. It is off because it needs a collector, and costs one
+     * empty call for each invocation while off. Set it to find where calls spend their time. Neither its gain nor its
+     * cost when on was measured (journal 110).
+     */
     TRACING_ENDPOINT("tracing.endpoint"),
     TRACING_SAMPLE("tracing.sample"),
     TOKEN("auth.token", Kind.SECRET),

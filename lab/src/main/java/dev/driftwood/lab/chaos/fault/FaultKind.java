@@ -45,11 +45,19 @@ public enum FaultKind {
     RESTART_WITHOUT_SOME(Family.WHOLE),
     POWER_LOSS_WITHOUT_SOME(Family.WHOLE),
     MEMORY_PRESSURE(Family.WHOLE),
-    /** Meant for a large cluster, in which a few slow nodes can hide among the rest. They can barely idle. */
+    /**
+     * Meant for a large cluster, in which a few slow nodes can hide among the rest. They can barely idle. It is not
+     * among the {@link #usual} faults, so name it after a change to admission. It has shown outcomes of 49 s (journal
+     * 510).
+     */
     STARVE(Family.WHOLE),
-    /** They can do some of their work. */
+    /** They can do some of their work. It is off, and worth naming, as {@link #STARVE} is (journal 33). */
     STARVE_MILDLY(Family.WHOLE),
-    /** A forgetful majority that waits for its events and not for the clock, so that a slow host hides no loss. */
+    /**
+     * A forgetful majority that waits for its events and not for the clock, so that a slow host hides no loss. It is
+     * off because sound nodes rightly serve nothing for 90 s in it. Name it after a change to witnesses. In one run it
+     * caught a sabotage that the timed fault had missed (journal 996).
+     */
     FORGOTTEN_WRITE(Family.WHOLE);
 
     /** What a fault acts on, which decides what it can be mixed with. */
