@@ -25,6 +25,9 @@ stack is no trap. The run is refused memory, as on a node that is full, and the 
 
 `WideFramesTest` has the first reproduction. It also finds the deepest recursion that fits natively, for four sizes of frame, and requires the same depth of the JVM engine as that warms up.
 Functions with 69 and with 1,000 intermediate values nest 49,900 calls, and one with 66 live numbers 45,000. All three trapped under the first fix.
+A reviewer took the parts out one by one. Without merging, the cases of 69 and 1,000 fail, and with rounding that of 66. Without the count of values and without merging, only the search for the deepest recursion of 2,000 locals fails.
+The first reproduction fails only if the JVM engine's old limit of 24 MiB on split frames is put back too. That limit alone fails the same search.
+The case that was expected to fail had 69 unused locals, and the fix had changed it. It is back, and fails without merging.
 `LocalSharingTest` runs 3,000 random functions on V8, before and after their locals are merged.
 
 ## Cost

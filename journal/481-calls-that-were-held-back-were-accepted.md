@@ -19,8 +19,9 @@ That left [async calls](552-a-burst-of-async-calls-was-accepted.md), and calls w
 
 ## Test
 
-`SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. They were seen to fail with the deferral, its end, and the pool's report of crowding each taken out. None of them covered the
-round of reports that joins the two, so `WorkerPoolTest.anEarlyAttemptThatIsHeldBackTellsItsGatewaySo` does, and fails without it. No test covers the gateway's look at its own node.
+`SendTest.aSendWhoseAttemptIsHeldBackForSecondsIsRefusedAndNeverAccepted` and the case after it, and two assertions in `WorkerPoolTest`. A reviewer saw the first fail without the deferral and without its end, and `WorkerPoolTest` without the pool's report of crowding. The second case passes without the fix, since it guards against
+refusing too much, and fails if nothing is ever deferred. None of them covered the
+round of reports that joins the two, so `WorkerPoolTest.anEarlyAttemptThatIsHeldBackTellsItsGatewaySo` does, and fails without it. `CrowdedGatewayTest` has the gateway's two looks at its own node, and fails without either.
 The first reproduction now gave 12 successes, 108 refusals and no timeout, three times in a row, with three nodes on four cores.
 
 ## Cost

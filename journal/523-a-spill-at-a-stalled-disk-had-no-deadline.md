@@ -22,7 +22,7 @@ The cache of prepared modules was left alone. Only the lab's clusters have one, 
 
 ## Test
 
-`StalledSpillsTest` has a write that does not end, and a pipe for the file that does not open. Both cases were seen to time out on the old code. A third case stalls the file after its first piece. It uses the new interface, so it could not run on the old code.
+`StalledSpillsTest` has a write that does not end, and a pipe for the file that does not open. Both cases were seen to time out on the old code. A third case stalls the file after its first piece. It cannot run on the old code, but a reviewer saw it time out when the reader fetched the later pieces itself.
 It was not tried on a frozen file system.
 
 ## Cost

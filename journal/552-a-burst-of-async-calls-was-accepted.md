@@ -16,7 +16,7 @@ Once two calls of a flow are unfinished at a gateway, an async one starts before
 ## Test
 
 `OneEntryTest.anAsyncSendInABurstRunsBeforeItIsAccepted` has the early start, and `InvocationAdmissionTest.noMoreOfABurstIsAcceptedUnseenThanCanEndThoughItsFunctionIsUsuallyCheap` has the bound. The second replaces
-the test that was expected to fail, which took every admitted call to be accepted. Each was later seen to fail with its half of the fix taken out. The burst now gave 18 successes, 102 refusals and no timeout.
+the test that was expected to fail, which took every admitted call to be accepted. A reviewer saw each fail with its half of the fix taken out. The burst now gave 18 successes, 102 refusals and no timeout.
 
 ## Cost
 

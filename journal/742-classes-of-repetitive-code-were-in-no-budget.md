@@ -16,7 +16,7 @@ A module that stays under the cap is never refused, so a hostile one can keep ou
 
 ## Test
 
-`FootprintTest.codeThatRepeatsItselfCountsForItsWholeSize` fails without the fix. Another case fills a small space. It uses the new class, so it could not run on the old code.
+`FootprintTest.codeThatRepeatsItselfCountsForItsWholeSize` fails without the fix. Another case fills a small space. A reviewer saw each fail with its half of the fix taken out: the inflated size, and the class loader's payment.
 
 ## Cost
 

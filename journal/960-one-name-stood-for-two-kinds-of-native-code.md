@@ -16,7 +16,7 @@ The engine is `native-11`. Prepared modules are kept under the JVM engine's name
 
 ## Test
 
-`EngineNameTest` pins the name to a checksum of `binding.h`, and so cannot pass with the old name. It does not see changes to the translator.
+`EngineNameTest` pins the name to a checksum of `binding.h`, and a reviewer saw it fail with the old name. It does not see changes to the translator.
 
 ## Cost
 

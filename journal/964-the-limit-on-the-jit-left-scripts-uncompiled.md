@@ -21,3 +21,7 @@ The limit is 320 MiB.
 ## Cost
 
 A hostile function can make each compiler thread take 320 MiB for a moment, which is outside every budget. One limit serves both compilers.
+
+## What was tried against it
+
+A reviewer checked that the case of the hostile function is as strict as before. Without a limit it fails, at 719 MiB.

@@ -20,3 +20,8 @@ A leader that is unwell in any way hands over without a rehearsal, as it did bef
 ## Cost
 
 A swamped leader can again hand a lead to a disk that has only just turned slow.
+
+## What was tried against it
+
+The fix changed `aLeadStaysWhereItIsWhileItsSuccessorWouldBeSlowToBeElected`, which now excuses a hand-over by a leader that is swamped or flapping. A reviewer found that right, since the old case forbade what the fix requires.
+It still fails if no hand-over is rehearsed.

@@ -22,3 +22,8 @@ In an outage a version is kept twelve times as long as usual, two hours by defau
 ## Cost
 
 An outage that outlasts the bound can again fail a suspended invocation as `version_gone`, with its writes listed. The README's entry says so. Only pins could serve both promises in full.
+
+## What was tried against it
+
+A reviewer checked the rewritten `CollectionInAnOutageTest`. Its cases fail without the hold, without the bound, and without a filling holder's own tick. But they passed with a hold of three lives in place of twelve,
+so `itIsKeptForElevenTimesItsUsualLife` was added, which does not.

@@ -46,6 +46,14 @@ class CollectionInAnOutageTest extends StoreScenario {
     }
 
     @Test
+    void itIsKeptForElevenTimesItsUsualLife() {
+        leadAfterLives(11);
+        awaitTicks();
+
+        assertThat(isKept()).isTrue();
+    }
+
+    @Test
     void itIsCollectedInTheEndThoughThatShardNeverReturns() {
         leadAfterLives(12);
 

@@ -65,6 +65,11 @@ class WideFramesTest {
     }
 
     @Test
+    void soDoesOneWhoseLocalsAreNeverUsed() {
+        assertThat(recursion(69, "", "").each()).allMatch(engine -> succeeds(engine, 49_900));
+    }
+
+    @Test
     void aFewMoreLiveLocalsCostOnlyALittleDepth() {
         BothEngines recursion = recursion(
                 66,

@@ -1,0 +1,126 @@
+package dev.driftwood.invocation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.cluster.transport.Transport;
+import dev.driftwood.continuation.Step;
+import dev.driftwood.invocation.attempt.Attempt;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.invocation.home.Homes;
+import dev.driftwood.invocation.home.MemoryHome;
+import dev.driftwood.invocation.host.BacklogLimiter;
+import dev.driftwood.invocation.host.BurstGate;
+import dev.driftwood.invocation.host.Claims;
+import dev.driftwood.invocation.host.Endings;
+import dev.driftwood.invocation.host.Host;
+import dev.driftwood.invocation.host.InvocationAdmission;
+import dev.driftwood.invocation.host.Reports;
+import dev.driftwood.invocation.host.SlowStart;
+import dev.driftwood.invocation.host.WorkerPool;
+import dev.driftwood.invocation.memory.Lodgings;
+import dev.driftwood.invocation.memory.SpillFolder;
+import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.HotObjects;
+import dev.driftwood.invocation.placement.Journey;
+import dev.driftwood.invocation.reuse.PrefixSharing;
+import dev.driftwood.invocation.tracing.Tracing;
+import dev.driftwood.invocation.wire.Code;
+import dev.driftwood.invocation.wire.RenditionOrder;
+import dev.driftwood.invocation.wire.Request;
+import dev.driftwood.store.heat.ObjectHeat;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A function's calls fill the gateway's own node, and no attempt reports to it. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CrowdedGatewayTest {
+    private static final Code CODE = Code.getDefaultInstance();
+
+    private final WorkerPool pool = new WorkerPool(1);
+    private final Journey.Stop here = new Journey.Stop("node", new Habits());
+    private final Homes homes = new MemoryHome().homes();
+    private final CompletableFuture<Step> end = new CompletableFuture<>();
+
+    @Test
+    void anAsyncCallOfThatFunctionIsRefusedAndNotAccepted(@TempDir Path folder) throws Exception {
+        var order = Optional.of(RenditionOrder.newBuilder().setCode(CODE).build());
+        var request = new InvocationRequest("id", "", "{}", Grants.of(CODE), order, "", "");
+        try (Transport transport = LoneTransport.open();
+                var lodgings = new Lodgings(new Budget("functions", 1 << 20), new SpillFolder(folder, 0), pool)) {
+            crowd(lodgings);
+
+            assertThat(gateway(transport, lodgings).invoke(request, Duration.ZERO))
+                    .isInstanceOfSatisfying(
+                            InvocationReply.Refused.class,
+                            refused -> assertThat(refused.reason()).isEqualTo(InvocationReply.Reason.OVERLOADED));
+            assertThat(homes.find("id")).isEmpty();
+        } finally {
+            end.complete(Step.Abandoned.CANCELLED);
+        }
+    }
+
+    /** Two calls wait for memory, so the third will be held back. */
+    private void crowd(Lodgings lodgings) throws InterruptedException {
+        var waiting = new Semaphore(0);
+        Runnable call = () -> {
+            Attempt attempt = Attempt.beginEarly(Request.getDefaultInstance(), here);
+            attempt.lodgeWith(lodgings.newLodger(0, () -> 0));
+            pool.run(attempt, () -> {
+                try (var _ = pool.begin()) {
+                    waiting.release();
+                    return end.join();
+                }
+            });
+        };
+        Thread.startVirtualThread(call);
+        Thread.startVirtualThread(call);
+        waiting.acquire(2);
+        Thread.startVirtualThread(call);
+    }
+
+    /** Returns once its node is crowded. It admits every call. It cannot load code, so its attempts are lost. */
+    @SuppressWarnings("NullAway")
+    private Invocations gateway(Transport transport, Lodgings lodgings) {
+        var meters = new SimpleMeterRegistry();
+        var admission = new InvocationAdmission(
+                new AdmissionController(1, () -> Duration.ZERO, System::nanoTime),
+                new BacklogLimiter(() -> Duration.ZERO, () -> false, System::nanoTime),
+                _ -> Duration.ZERO,
+                () -> true,
+                new HotObjects(new ObjectHeat(System::nanoTime)),
+                meters);
+        var claims = new Claims(transport);
+        var sharing = new PrefixSharing(false, 0, transport, null, meters);
+        var reports = new Reports(transport, null, claims, null, pool);
+        var host = new Host(here, null, null, lodgings, admission, sharing, reports, _ -> {});
+        while (!host.isCrowdedBy(CODE.getHash())) {
+            Thread.onSpinWait();
+        }
+        var nanos = new AtomicLong();
+        var slowStart = new SlowStart(1, nanos::get);
+        nanos.set(Duration.ofDays(1).toNanos());
+        return new Invocations(
+                LoneTransport.SELF,
+                null,
+                homes,
+                LookUps.breakerOfOneHealthyShard(),
+                host,
+                new BurstGate(admission, homes::find, Runnable::run),
+                claims,
+                new Endings(transport, _ -> {}),
+                null,
+                new Budget("waiters", 1 << 20),
+                Tracing.OFF,
+                slowStart);
+    }
+}
