@@ -18,7 +18,7 @@ The sizes that mean "unknown" in a plain WAV do so in RF64 too, and so do those 
 
 ## Cost
 
-An RF64 file of 2 to 4 GiB that is cut short passes, as a plain WAV of that size does.
+An RF64 file of 2 to 4 GiB that is cut short passes, as a plain WAV of that size does. [Entry 650](650-a-cut-wav-of-three-gibibytes-passed.md) narrowed that.
 
 ## What was tried against it
 

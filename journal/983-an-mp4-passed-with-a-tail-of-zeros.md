@@ -19,4 +19,4 @@ A packet that begins with eight zeros fails the call, if the track's last packet
 ## Cost
 
 Of 36 whole clips with silence, two are now refused: Vorbis at 8 kHz that is padded to a constant bit rate and ends in utter silence. Its packets are nothing but zeros, so no rule can tell it from a copy that lost its sound.
-`evenIfItsPacketsAreNothingButZeros` shows that, and is expected to fail. Zeros that stop before the last packet, or that begin within it, still pass.
+`evenIfItsPacketsAreNothingButZeros` shows that, and is expected to fail. Zeros that stop before the last packet, or that begin within it, still passed. [Entry 651](651-an-mp4-passed-with-a-hole-of-zeros.md) catches most of the first kind.

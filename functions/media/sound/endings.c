@@ -3,9 +3,11 @@
 #include "io/bytes.h"
 #include "io/memory.h"
 
-// What a program that wrote a WAV file to a pipe leaves as its size. Some leave more.
-static const uint32_t UNKNOWN_WAV_SIZE = 0x7FFF0000;
-static const int64_t UNKNOWN_WIDE_SIZE = INT64_C(1) << 62;
+// A program that writes a WAV file to a pipe leaves about the largest size that fits, with or without a sign.
+static bool is_unknown_size(int64_t size) {
+  const int64_t gib = 1 << 30, slack = 1 << 20;
+  return size < 0 || size >= gib * gib || llabs(size - 2 * gib) <= slack || llabs(size - 4 * gib) <= slack;
+}
 
 //   WAV    "RIFF", "RIFX" if big-endian, or "RF64" | size (4) | "WAVE" | chunks
 //   chunk  name (4) | size (4) | contents, padded to an even size
@@ -21,8 +23,7 @@ static bool is_cut_wav(container *file) {
   uint32_t (*number)(const uint8_t *) = header[3] == 'X' ? big32 : little32;
   bool is_wide = memcmp(header + WAV_HEADER_BYTES, "ds64", 4) == 0;
   int64_t size = is_wide ? little64(header + WIDE_SIZES_AT) : number(header + 4);
-  bool is_unknown = (size >= UNKNOWN_WAV_SIZE && size <= UINT32_MAX) || size >= UNKNOWN_WIDE_SIZE;
-  if (is_unknown || size <= file->stream.end - file->stream.start) return false;
+  if (is_unknown_size(size) || size <= file->stream.end - file->stream.start) return false;
   for (int64_t i = 0, at = file->stream.start + WAV_HEADER_BYTES; i < MAX_CHUNKS && at < file->stream.end; i++) {
     container_peek(file, at, chunk, sizeof chunk);
     at += sizeof chunk;
@@ -69,10 +70,30 @@ static bool begins_with_zeros(const uint8_t *packet, int size) {
   return size >= SUSPICIOUS_ZERO_BYTES && memcmp(packet, (uint8_t[SUSPICIOUS_ZERO_BYTES]){0}, SUSPICIOUS_ZERO_BYTES) == 0;
 }
 
+//   Vorbis's first header  1 | "vorbis" | version (4) | channels (1) | rate (4) | most, usual and least bit rate (4 each) | blocks
+//   blocks                 in bits: the logarithm of a long block's size (4) | that of a short one's (4)
+enum { LEAST_BIT_RATE_AT = 24, BLOCKS_AT = 28 };
+
+// An encoder of Vorbis pads with zeros only to reach the least bit rate that it states, and a packet of zeros is a short block.
+static bool may_be_padded_silence(const AVStream *track, const AVPacket *packet) {
+  const AVCodecParameters *codec = track->codecpar;
+  if (codec->codec_id != AV_CODEC_ID_VORBIS) return false;
+  // The lengths of the headers come before them.
+  int at = 0;
+  while (at + BLOCKS_AT < codec->extradata_size && memcmp(codec->extradata + at, "\1vorbis", strlen("\1vorbis")) != 0) at++;
+  if (at + BLOCKS_AT >= codec->extradata_size) return true;
+  const uint8_t *header = codec->extradata + at;
+  int long_block = 1 << (header[BLOCKS_AT] >> 4), short_block = 1 << (header[BLOCKS_AT] & 0xF);
+  int64_t frames = av_rescale_q(packet->duration, track->time_base, (AVRational){1, codec->sample_rate});
+  bool was_long = long_block > short_block && packet->pts > 0 && frames == long_block / 2;
+  return (int32_t)little32(header + LEAST_BIT_RATE_AT) > 0 && !was_long;
+}
+
 bool is_lost_to_zeros(container *file, const AVPacket *packet) {
   enum AVCodecID codec = file->track->codecpar->codec_id;
   if (codec != AV_CODEC_ID_VORBIS && codec != AV_CODEC_ID_OPUS) return false;
   if (!begins_with_zeros(packet->data, packet->size) || !container_is(file, "mov")) return false;
+  if (!may_be_padded_silence(file->track, packet)) return true;
   const AVIndexEntry *last = avformat_index_get_entry(file->track, avformat_index_get_entries_count(file->track) - 1);
   if (last == NULL || last->pos < 0) return false;
   uint8_t start[SUSPICIOUS_ZERO_BYTES];

@@ -6,5 +6,6 @@
 // False for any other format. Nothing can be read from the container afterwards.
 bool is_cut_short(container *file);
 
-// Whether zeros have taken the place of this packet of an MP4 clip, and of its last. Vorbis and Opus decode them without complaint.
+// Whether zeros have taken the place of this packet of an MP4 clip. Vorbis and Opus decode them without complaint.
+// Zeros that could be silence count only if the last packet has them too.
 bool is_lost_to_zeros(container *file, const AVPacket *packet);

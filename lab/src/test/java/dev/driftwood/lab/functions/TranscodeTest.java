@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TranscodeTest {
+    private static final String PADDED_NARROW_VORBIS = "libvorbis -ar 8000 -ac 1 -b:a 24k -minrate 24k -maxrate 24k";
+
     private static Workbench bench;
 
     @BeforeAll
@@ -334,6 +336,39 @@ class TranscodeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"libvorbis", "libvorbis -b:a 128k -minrate 128k -maxrate 128k", "libopus"})
+    void soDoesOneWithAHoleInItsSound(String codec) {
+        attemptWithAHole(codec).assertFailedWithoutWriting("bad_media", "truncated");
+        assertThat(transcode("holed", "'output': 'b/out.mp3', 'length_ms': 1000"))
+                .isEqualTo(1000);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the hole passed")
+    void evenIfSilenceWouldLookTheSame() {
+        assertThat(attemptWithAHole(PADDED_NARROW_VORBIS).outcome())
+                .withFailMessage("the hole passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
+    private static Workbench.Ran attemptWithAHole(String codec) {
+        bench.ffmpeg("-i tune.wav -t 4 -movflags faststart -c:a " + codec + " whole.mp4");
+        byte[] file = bench.read("whole.mp4");
+        Arrays.fill(file, file.length * 6 / 10, file.length * 7 / 10, (byte) 0);
+        bench.write("holed", file);
+        return bench.run("transcode", "'source': 'b/holed', 'output': 'b/out.mp3'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {PADDED_NARROW_VORBIS, "libvorbis -b:a 128k -minrate 128k -maxrate 128k", "libopus -vbr off"})
+    void aSilenceWithinTheSoundIsNoHole(String codec) {
+        bench.ffmpeg("-i tune.wav -t 4 -af 'volume=0:enable=between(t\\,1\\,3)' -c:a " + codec + " paused.mp4");
+
+        assertThat(transcode("paused.mp4", "'output': 'b/out.mp3'")).isCloseTo(4000, within(40L));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"libvorbis", "libvorbis -b:a 128k -minrate 128k -maxrate 128k", "libopus -vbr off"})
     void butTrueSilenceDoesNot(String codec) {
         bench.ffmpeg("-f lavfi -i anullsrc=d=2 -movflags faststart -c:a " + codec + " silent.mp4");
@@ -372,6 +407,47 @@ class TranscodeTest {
                 "streamed",
                 file.putLong(20, placeholder).putLong(28, placeholder).array());
         assertThat(transcode("streamed", "'output': 'b/out.mp3'")).isEqualTo(1000);
+    }
+
+    /** As GStreamer, SoX, LAME and arecord leave when they write to a pipe. */
+    @ParameterizedTest
+    @ValueSource(longs = {0x7FFF_0000L, 0x7FFF_F000L, 0x7FFF_FFFFL, 0x8000_0000L, 0xFFFF_FF00L})
+    void aWavMayClaimAboutTwoOrFourGibibytes(long placeholder) {
+        for (String rf64 : List.of("never", "always")) {
+            assertThat(transcodeWavThatClaims(placeholder, rf64)
+                            .result()
+                            .path("length_ms")
+                            .asLong())
+                    .isEqualTo(1000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2200000000, always", "3221225472, always", "4200000000, always", "3000000000, never"})
+    void oneThatClaimsASizeBetweenThoseWasCutShort(long size, String rf64) {
+        transcodeWavThatClaims(size, rf64).assertFailedWithoutWriting("bad_media", "truncated");
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the cut passed")
+    void aWavOfJustTwoGibibytesThatWasCutShortFails() {
+        assertThat(transcodeWavThatClaims(1L << 31, "never").outcome())
+                .withFailMessage("the cut passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
+    /** It has one second of sound. */
+    private static Workbench.Ran transcodeWavThatClaims(long soundBytes, String rf64) {
+        bench.ffmpeg("-i tune.wav -t 1 -rf64 " + rf64 + " whole.wav");
+        var file = ByteBuffer.wrap(bench.read("whole.wav")).order(ByteOrder.LITTLE_ENDIAN);
+        int dataChunk = new String(file.array(), ISO_8859_1).indexOf("data");
+        if (rf64.equals("always")) {
+            file.putLong(20, dataChunk + soundBytes).putLong(28, soundBytes).putLong(36, soundBytes / 4);
+        } else {
+            file.putInt(4, (int) (dataChunk + soundBytes)).putInt(dataChunk + 4, (int) soundBytes);
+        }
+        bench.write("claims", file.array());
+        return bench.run("transcode", "'source': 'b/claims', 'output': 'b/out.mp3'");
     }
 
     @Test
