@@ -1,4 +1,6 @@
 #include <driftwood.h>
+#include <math.h>
+#include <stdlib.h>
 #include <webp/encode.h>
 #include <webp/mux.h>
 
@@ -57,12 +59,14 @@ struct animation {
   WebPConfig config;
   WebPAnimEncoderOptions options;
   WebPAnimEncoder *encoder;  // NULL until the first frame gives the size.
+  WebPPicture shown;         // What the encoder was last given.
   int elapsed_ms;
 };
 
 animation *animation_new(int quality, int plays) {
   animation *self = dw_alloc(sizeof *self);
   self->config = config_for(quality);
+  WebPPictureInit(&self->shown);
   WebPAnimEncoderOptionsInit(&self->options);
   self->options.anim_params.loop_count = plays < MAX_PLAYS ? plays : MAX_PLAYS;
   self->options.anim_params.bgcolor = 0;
@@ -73,6 +77,54 @@ static void check_animation(bool succeeded, const animation *self) {
   if (!succeeded) dw_fail("encoder_failed", "the WebP encoder failed: %s", WebPAnimEncoderGetError(self->encoder));
 }
 
+// The encoder leaves out the edges of a frame, and its blocks of this size, that are close to the frame before. A slow fade
+// would never be shown. So a pixel keeps its old value until the encoder is sure to write the new one.
+enum { BLOCK_SIDE = 8 };
+
+// This and are_close follow QualityToMaxDiff and PixelsAreSimilar in libwebp. They must find no change that those do not.
+static int tolerance_at(float quality) { return (int)(31.5 - 30 * sqrt(quality / 100.)); }
+
+static bool are_close(uint32_t one, uint32_t other, int tolerance) {
+  if (one == other) return true;
+  int alpha = one >> 24;
+  bool are = alpha == (int)(other >> 24);
+  for (int shift = 0; shift < 24; shift += 8) {
+    are &= abs((uint8_t)(one >> shift) - (uint8_t)(other >> shift)) * alpha <= tolerance * 255;
+  }
+  return are;
+}
+
+// Copies the smallest rectangle that holds the block's changes.
+static void update_block(WebPPicture *shown, const WebPPicture *frame, int block_x, int block_y, int tolerance) {
+  int left = frame->width, right = 0, top = frame->height, bottom = 0;
+  for (int y = block_y; y < block_y + BLOCK_SIDE && y < frame->height; y++) {
+    for (int x = block_x; x < block_x + BLOCK_SIDE && x < frame->width; x++) {
+      if (are_close(shown->argb[y * shown->argb_stride + x], frame->argb[y * frame->argb_stride + x], tolerance)) continue;
+      if (x < left) left = x;
+      if (x >= right) right = x + 1;
+      if (y < top) top = y;
+      bottom = y + 1;
+    }
+  }
+  for (int y = top; y < bottom; y++) {
+    for (int x = left; x < right; x++) shown->argb[y * shown->argb_stride + x] = frame->argb[y * frame->argb_stride + x];
+  }
+}
+
+// Takes over the frame.
+static void show(animation *self, WebPPicture *frame) {
+  if (frame->width != self->shown.width || frame->height != self->shown.height) {
+    WebPPictureFree(&self->shown);
+    self->shown = *frame;
+    return;
+  }
+  int tolerance = tolerance_at(self->config.quality);
+  for (int y = 0; y < frame->height; y += BLOCK_SIDE) {
+    for (int x = 0; x < frame->width; x += BLOCK_SIDE) update_block(&self->shown, frame, x, y, tolerance);
+  }
+  WebPPictureFree(frame);
+}
+
 void animation_add(animation *self, picture *frame, int duration_ms) {
   if (self->encoder == NULL) self->encoder = WebPAnimEncoderNew(frame->width, frame->height, &self->options);
   if (self->encoder == NULL) dw_fail("memory_limit", "the animation needs too much memory");
@@ -80,8 +132,8 @@ void animation_add(animation *self, picture *frame, int duration_ms) {
   WebPPictureInit(&webp);
   webp.use_argb = true;
   import(&webp, frame);
-  check_animation(WebPAnimEncoderAdd(self->encoder, &webp, self->elapsed_ms, &self->config), self);
-  WebPPictureFree(&webp);
+  show(self, &webp);
+  check_animation(WebPAnimEncoderAdd(self->encoder, &self->shown, self->elapsed_ms, &self->config), self);
   if (__builtin_add_overflow(self->elapsed_ms, duration_ms, &self->elapsed_ms)) {
     dw_fail("too_large", "the animation is too long: it lasts for weeks");
   }
@@ -92,6 +144,7 @@ buffer animation_finish(animation *self) {
   check_animation(WebPAnimEncoderAdd(self->encoder, NULL, self->elapsed_ms, NULL), self);
   check_animation(WebPAnimEncoderAssemble(self->encoder, &data), self);
   WebPAnimEncoderDelete(self->encoder);
+  WebPPictureFree(&self->shown);
   free(self);
   buffer encoded = {0};
   buffer_append(&encoded, data.bytes, data.size);

@@ -240,6 +240,25 @@ class PreviewTest {
         }
     }
 
+    /** The background brightens by two levels a frame, while a dot crosses it. */
+    @ParameterizedTest
+    @CsvSource({"85, 6", "30, 18"})
+    void whatChangesSlowlyIsShownToo(int quality, int tolerance) {
+        bench.ffmpeg("-f lavfi -i \"color=s=160x96:r=10:d=5,format=gray,"
+                + "geq=lum='if(between(X,2*N,2*N+8)*between(Y,8,16),255,20+2*N)'\" -pix_fmt yuv420p -crf 10 fade.mp4");
+        String options = "'source': 'b/fade.mp4', 'max_side': 160, 'length_ms': 5000, 'fps': 10, 'quality': " + quality;
+        bench.runLikeNative("preview", options, "fade.webp").result();
+
+        String ofEachFrame = "convert fade.webp -coalesce -format '%[fx:round(255*p{80,64}.g)]\\n' info:";
+        List<String> levels = bench.shell(ofEachFrame).lines().toList();
+        assertThat(levels).hasSize(50);
+        for (int i = 0; i < levels.size(); i++) {
+            assertThat(Math.abs(Integer.parseInt(levels.get(i)) - (20 + 2 * i)))
+                    .as("the error in frame %d", i)
+                    .isLessThanOrEqualTo(tolerance);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"still.png, png", "still.webp, webp", "still, mjpeg"})
     void aStillHasTheFormatThatItsNameSays(String output, String codec) {
