@@ -20,7 +20,7 @@ Three tests in `FormUploadsTest` failed without the fix. This was found by readi
 
 ## Cost
 
-A `filename*` cannot have U+FFFD in it. As in S3, what comes before any other backslash counts as a folder, and is dropped.
+A `filename*` could not have U+FFFD in it, until [entry 652](652-a-name-with-the-replacement-character-was-refused.md). As in S3, what comes before any other backslash counts as a folder, and is dropped.
 
 ## What was tried against it
 

@@ -22,4 +22,4 @@ One such file keeps the whole folder from being used until it is renamed.
 
 ## What was tried against it
 
-A second reader saw, by reading, that a name which really has U+FFFD in it is refused too. That was left as it is.
+A second reader saw, by reading, that a name which really has U+FFFD in it is refused too. [Entry 652](652-a-name-with-the-replacement-character-was-refused.md) mended that.

@@ -30,6 +30,11 @@ import dev.driftwood.lab.host.Cores;
 import dev.driftwood.lab.network.LinkRate;
 import dev.driftwood.lab.scale.Part;
 import dev.driftwood.lab.scale.Step;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -106,7 +111,7 @@ public final class Driftwood {
     private Driftwood() {}
 
     public static void main(String[] args) {
-        if (Arrays.stream(args).anyMatch(argument -> argument.contains(UNDECODABLE))) {
+        if (Arrays.stream(args).anyMatch(argument -> argument.contains(UNDECODABLE)) && !wasGivenAsText()) {
             System.err.println(
                     "driftwood: an argument is not text in this locale. Give it in UTF-8, with LC_ALL=C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
@@ -117,6 +122,17 @@ public final class Driftwood {
             status = CommandLine.ExitCode.SOFTWARE;
         }
         System.exit(status);
+    }
+
+    /** Only the bytes tell a name that really has that character from one that could not be decoded. */
+    private static boolean wasGivenAsText() {
+        try {
+            var bytes = ByteBuffer.wrap(Files.readAllBytes(Path.of("/proc/self/cmdline")));
+            Charset.forName(System.getProperty("native.encoding")).newDecoder().decode(bytes);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static CommandLine commandLine() {

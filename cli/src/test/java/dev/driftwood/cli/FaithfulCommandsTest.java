@@ -51,6 +51,12 @@ class FaithfulCommandsTest {
     }
 
     @Test
+    void soIsOneThatReallyHasTheReplacementCharacter() {
+        assertThat(put("$'media/Zo\\xef\\xbf\\xbd' LICENSE").status()).isZero();
+        assertThat(saved).containsOnlyKeys("/media/Zo\uFFFD");
+    }
+
+    @Test
     void aNameThatIsNotTextIsRefused() {
         assertThat(put("$'media/Zo\\xeb' LICENSE").status()).isEqualTo(2);
         assertThat(saved).isEmpty();

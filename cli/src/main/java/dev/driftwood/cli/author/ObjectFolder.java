@@ -6,6 +6,7 @@ import dev.driftwood.lab.LabException;
 import dev.driftwood.lab.host.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -26,8 +27,7 @@ final class ObjectFolder {
         try (var paths = Files.walk(root)) {
             for (Path path : paths.skip(1).sorted().toList()) {
                 String name = root.relativize(path).toString();
-                // Java puts this in place of any bytes that it cannot decode, so two files would be one object.
-                if (name.contains("\uFFFD")) {
+                if (!leadsBackTo(path, name)) {
                     throw new LabException("the name of " + path + " is not text in this locale. Rename it to UTF-8");
                 }
                 if (Files.isRegularFile(path)) {
@@ -75,6 +75,15 @@ final class ObjectFolder {
             Files.write(file, bytes.get());
         } else if (!marksAFolder || isEmptyFolder(file)) {
             Files.deleteIfExists(file);
+        }
+    }
+
+    /** Java decodes all bytes that are not text to one character, so two files would be one object. Paths compare by their bytes. */
+    private boolean leadsBackTo(Path path, String name) {
+        try {
+            return root.resolve(name).equals(path);
+        } catch (InvalidPathException _) {
+            return false;
         }
     }
 

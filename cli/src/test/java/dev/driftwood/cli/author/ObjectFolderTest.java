@@ -2,7 +2,9 @@ package dev.driftwood.cli.author;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,5 +21,13 @@ class ObjectFolderTest {
                 .isZero();
 
         assertThatThrownBy(() -> new ObjectFolder(folder)).hasMessageContaining("is not text");
+    }
+
+    @Test
+    void aNameMayReallyHaveTheReplacementCharacter(@TempDir Path folder) throws Exception {
+        assumeTrue("UTF-8".equals(System.getProperty("sun.jnu.encoding")), "the locale must hold that character");
+        Files.createFile(Files.createDirectory(folder.resolve("box")).resolve("m\uFFFDller"));
+
+        assertThat(new ObjectFolder(folder).objects().get("box/m\uFFFDller")).isPresent();
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.gateway.http.BlockInputStream;
 import dev.driftwood.gateway.http.ErrorCode;
+import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import java.io.ByteArrayInputStream;
@@ -184,9 +185,17 @@ final class UploadForm {
         }
         String name = Objects.requireNonNullElse(
                 parametersOf("filename*=" + escaped.get()).get("filename"), parsed);
-        boolean isGarbled =
-                name.contains("\uFFFD") || BADLY_ESCAPED.matcher(escaped.get()).find();
+        boolean isGarbled = BADLY_ESCAPED.matcher(escaped.get()).find()
+                || (name.contains("\uFFFD") && !isExactlyInUtf8(name, escaped.get()));
         return isGarbled ? UNDECODABLE : name;
+    }
+
+    private static boolean isExactlyInUtf8(String name, String escaped) {
+        try {
+            return PercentEncoding.decode(escaped.strip()).endsWith("'" + name);
+        } catch (RequestFailure _) {
+            return false;
+        }
     }
 
     /** A page may send its own fields in any encoding, and the name of a file that is stored under another. */

@@ -103,7 +103,14 @@ class FormUploadsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"UTF-8''m%FCller.jpg", "UTF-8''š.jpg", "UTF-8''a%ZZ.jpg"})
+    @ValueSource(
+            strings = {
+                "UTF-8''m%FCller.jpg",
+                "UTF-8''š.jpg",
+                "UTF-8''a%ZZ.jpg",
+                "UTF-8''%EF%BF%BD%FC.jpg",
+                "US-ASCII''%EF%BF%BD.jpg"
+            })
     void anEscapedFileNameThatIsNotUtf8IsRefusedAndNotGarbled(String escaped) throws Exception {
         Request form = form("${filename}", "a.jpg; filename*=" + escaped);
 
@@ -122,6 +129,7 @@ class FormUploadsTest {
             "5\\" disk.jpg"                            | 5" disk.jpg
             "C:\\photos\\cat.jpg"                       | cat.jpg
             a.jpg; filename*=UTF-8''m%C3%BCller.jpg   | müller.jpg
+            a.jpg; filename*=UTF-8''m%EF%BF%BDller.jpg | m\uFFFDller.jpg
             a.jpg; filename*=ISO-8859-1''m%FCller.jpg | müller.jpg
             a.jpg; filename*=UTF-8''%C3%BC.jpg; filename=_.jpg | ü.jpg
             "a; filename*=ü.jpg"                      | a; filename*=ü.jpg
