@@ -150,6 +150,35 @@ class Multipart(Case):
         self.assert_fails("NoSuchUpload", one.upload_part, PartNumber=4, **uploads[0])
 
 
+class KeysThatXmlCannotHold(Case):
+    KEYS = ["odd/a\x01b", "odd/a\uffffb"]
+
+    def test_they_are_listed_and_their_errors_are_understood(self):
+        for key in self.KEYS:
+            self.assert_fails("NoSuchKey", one.get_object, Key=key)
+            one.put_object(Bucket=BUCKET, Key=key)
+        for listing in other.list_objects, other.list_objects_v2:
+            self.assertEqual([entry["Key"] for entry in listing(Bucket=BUCKET, Prefix="odd/")["Contents"]], self.KEYS)
+
+        # Such a request is not XML. As in S3, it is refused whole.
+        self.assert_fails("MalformedXML", one.delete_objects, Delete={"Objects": [{"Key": key} for key in self.KEYS]})
+        for key in self.KEYS:
+            self.assertEqual(read(key), b"")
+            one.delete_object(Bucket=BUCKET, Key=key)
+
+    def test_they_are_uploaded_in_parts(self):
+        for key in self.KEYS:
+            upload = {"Bucket": BUCKET, "Key": "parts of " + key}
+            upload["UploadId"] = one.create_multipart_upload(**upload)["UploadId"]
+            etag = one.upload_part(PartNumber=1, Body=b"part", **upload)["ETag"]
+            self.assertEqual(len(one.list_parts(**upload)["Parts"]), 1)
+            listed = one.list_multipart_uploads(Bucket=BUCKET, Prefix=upload["Key"], EncodingType="url")["Uploads"]
+            self.assertEqual([urllib.parse.unquote(entry["Key"]) for entry in listed], [upload["Key"]])
+
+            one.complete_multipart_upload(MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]}, **upload)
+            self.assertEqual(read(upload["Key"]), b"part")
+
+
 class Signatures(Case):
     def test_a_presigned_url_allows_one_thing_for_a_while(self):
         # Left to itself, boto3 presigns with version 2.

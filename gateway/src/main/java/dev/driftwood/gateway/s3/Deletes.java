@@ -72,7 +72,7 @@ final class Deletes {
                     result.begin("Error")
                             .add("Key", key)
                             .add("Code", failure.code().s3Name());
-                    result.add("Message", failure.explanation()).end();
+                    result.addMessage(failure.explanation()).end();
                 } else if (!quiet) {
                     result.begin("Deleted").add("Key", key).end();
                 }

@@ -139,7 +139,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
                         XmlDocument.withoutNamespace("PostResponse")
                                 .add("Location", location)
                                 .add("Bucket", name.bucket())
-                                .add("Key", name.key())
+                                .repeatKey(name.key())
                                 .add("ETag", EntityTags.quote(written.etag()))
                                 .toBytes());
             default -> Response.empty(204);

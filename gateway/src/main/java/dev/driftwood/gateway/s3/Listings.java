@@ -65,15 +65,19 @@ final class Listings {
         return Boolean.parseBoolean(text.strip());
     }
 
-    private Page fetch(String bucket, Target query, String after) throws RequestFailure {
-        String prefix = query.parameter("prefix").orElse("");
-        String delimiter = query.parameter("delimiter").orElse("");
-        int limit = count(query, "max-keys", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
+    static UnaryOperator<String> encodingOfKeys(Target query) throws RequestFailure {
         Optional<String> encodingType = query.parameter("encoding-type");
         if (!encodingType.orElse("url").equals("url")) {
             throw ErrorCode.INVALID_ARGUMENT.because("The only encoding-type is url.");
         }
-        UnaryOperator<String> encoding = encodingType.isPresent() ? PercentEncoding::encodePath : text -> text;
+        return encodingType.isPresent() ? PercentEncoding::encodePath : text -> text;
+    }
+
+    private Page fetch(String bucket, Target query, String after) throws RequestFailure {
+        String prefix = query.parameter("prefix").orElse("");
+        String delimiter = query.parameter("delimiter").orElse("");
+        int limit = count(query, "max-keys", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
+        UnaryOperator<String> encoding = encodingOfKeys(query);
 
         Deadline deadline = Api.deadline();
         storage.requireBucket(bucket, deadline);
@@ -89,7 +93,7 @@ final class Listings {
         if (!delimiter.isEmpty()) {
             document.add("Delimiter", encoding.apply(delimiter));
         }
-        encodingType.ifPresent(type -> document.add("EncodingType", type));
+        query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));
         return new Page(listing, document, encoding);
     }
 

@@ -69,7 +69,7 @@ enum Operation {
     LIST_MULTIPART_UPLOADS(
             "GET",
             Scope.BUCKET,
-            Inputs.NONE.withParameters("prefix", "max-uploads", "key-marker", "upload-id-marker"),
+            Inputs.NONE.withParameters("prefix", "max-uploads", "key-marker", "upload-id-marker", "encoding-type"),
             "uploads");
 
     private enum Scope {

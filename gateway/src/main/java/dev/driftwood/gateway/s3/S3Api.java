@@ -180,7 +180,7 @@ public final class S3Api implements Api {
                 : failure;
         byte[] body = XmlDocument.withoutNamespace("Error")
                 .add("Code", worded.code().s3Name())
-                .add("Message", worded.explanation())
+                .addMessage(worded.explanation())
                 .add("Resource", exchange.rawPath())
                 .add("RequestId", exchange.id())
                 .toBytes();

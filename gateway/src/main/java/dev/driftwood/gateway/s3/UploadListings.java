@@ -10,6 +10,7 @@ import dev.driftwood.store.object.Listing;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Lists unfinished multipart uploads and their parts, for clients that resume or clean up. */
 final class UploadListings {
@@ -56,6 +57,7 @@ final class UploadListings {
     Response uploads(String bucket, Target query, Caller caller) throws RequestFailure {
         int limit = Listings.count(query, "max-uploads", Listing.MAX_ENTRIES, Listing.MAX_ENTRIES);
         String prefix = query.parameter("prefix").orElse("");
+        UnaryOperator<String> encoding = Listings.encodingOfKeys(query);
         String afterId = query.parameter("upload-id-marker").orElse("");
         if (afterId.isEmpty() && !query.parameter("key-marker").orElse("").isEmpty()) {
             throw ErrorCode.NOT_IMPLEMENTED.because("Uploads are listed by age, so key-marker needs upload-id-marker.");
@@ -74,15 +76,18 @@ final class UploadListings {
 
         var document = XmlDocument.of("ListMultipartUploadsResult")
                 .add("Bucket", bucket)
-                .add("Prefix", prefix)
+                .add("Prefix", encoding.apply(prefix))
                 .add("MaxUploads", limit)
                 .add("IsTruncated", found.size() > limit);
+        query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));
         if (!page.isEmpty()) {
-            document.add("NextKeyMarker", page.getLast().target().key());
+            document.add("NextKeyMarker", encoding.apply(page.getLast().target().key()));
             document.add("NextUploadIdMarker", page.getLast().id());
         }
         for (Upload upload : page) {
-            document.begin("Upload").add("Key", upload.target().key()).add("UploadId", upload.id());
+            document.begin("Upload")
+                    .add("Key", encoding.apply(upload.target().key()))
+                    .add("UploadId", upload.id());
             document.add("Initiated", upload.created()).end();
         }
         return document.toResponse();

@@ -2,6 +2,7 @@ package dev.driftwood.gateway.s3;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.gateway.http.EntityTags;
+import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
@@ -10,10 +11,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
- * Writes S3's XML. Keys may hold control characters, which S3 sends as character references and XML writers refuse or
- * mangle.
+ * Writes S3's XML. Keys may hold characters that XML forbids. S3 sends those as character references, which many parsers
+ * refuse, so a document has them only where it is of no use without them.
  */
 final class XmlDocument {
     static final String CONTENT_TYPE = "application/xml";
@@ -27,6 +29,8 @@ final class XmlDocument {
 
     /** One text would take several times the size of a long document while it grows and is encoded. */
     private static final int PIECE_CHARS = 16 << 10;
+
+    private static final Pattern FORBIDDEN = Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\uFFFE\\uFFFF]");
 
     private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
     private final ArrayDeque<String> open = new ArrayDeque<>();
@@ -43,7 +47,7 @@ final class XmlDocument {
     }
 
     static XmlDocument about(String root, ObjectName name) {
-        return of(root).add("Bucket", name.bucket()).add("Key", name.key());
+        return of(root).add("Bucket", name.bucket()).repeatKey(name.key());
     }
 
     static XmlDocument withoutNamespace(String root) {
@@ -71,6 +75,16 @@ final class XmlDocument {
                 .chars()
                 .forEach(this::escape);
         return end();
+    }
+
+    /** The client knows the key that it has asked about, so one that XML cannot hold is left out. */
+    XmlDocument repeatKey(String key) {
+        return FORBIDDEN.matcher(key).find() ? this : add("Key", key);
+    }
+
+    /** Text for people, which may quote a key. */
+    XmlDocument addMessage(String message) {
+        return add("Message", FORBIDDEN.matcher(message).replaceAll(each -> PercentEncoding.encode(each.group())));
     }
 
     XmlDocument addOwner() {
