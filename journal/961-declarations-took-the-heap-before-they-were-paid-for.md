@@ -13,7 +13,7 @@ Endive's parsed declarations take about fifty times their size.
 
 Bodies are no longer parsed: all functions share one (`Skeleton`). A module may have 128 KiB of types, where the shipped codecs have 2 KiB, and 1,000 imports.
 
-Those loads are still not paid for. What is left of them is bounded by the limits on types, globals and the table, at about 20 MB by estimate.
+Those loads were not paid for until [entry 654](654-declarations-were-parsed-before-they-were-paid-for.md). What was left of them was bounded by the limits on types, globals and the table, at about 20 MB by estimate.
 
 ## Test
 

@@ -67,10 +67,13 @@ public final class LoadedCode {
     public StartUp captureStartUp(MappedBytes image, Limits limits, Supervisor supervisor)
             throws InvalidModuleException {
         Program program = program(image, Supervisor.UNBOUNDED);
+        long declarations = Supervisor.HEAP_WEIGHT * program.footprint.heapBytes();
+        boolean isPaidFor = supervisor.tryReserve(declarations);
         try {
-            return StartUp.capture(program, limits, supervisor);
+            return isPaidFor ? StartUp.capture(program, limits, supervisor) : StartUp.withoutMemory(image);
         } finally {
             program.unload();
+            supervisor.release(isPaidFor ? declarations : 0);
         }
     }
 

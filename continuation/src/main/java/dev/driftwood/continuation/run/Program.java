@@ -49,7 +49,7 @@ final class Program implements LoadedFunction {
     final long maximumBytes;
 
     private final LoadedCode code;
-    private final Footprint footprint;
+    final Footprint footprint;
     private final Supervisor keeper;
 
     /** What its runs share. Null while the keeper has no room for that, and once the function is unloaded. */

@@ -54,8 +54,12 @@ public record StartUp(MappedBytes image, Optional<String> problem) {
                 var failed = (Outcome.Failed) outcome;
                 yield notCaptured(given, "it fails with " + failed.code() + ": " + failed.message());
             }
-            case Step.Abandoned _ -> notCaptured(given, "the node could not spare the memory to run it");
+            case Step.Abandoned _ -> withoutMemory(given);
         };
+    }
+
+    static StartUp withoutMemory(MappedBytes given) {
+        return notCaptured(given, "the node could not spare the memory to run it");
     }
 
     private static StartUp notCaptured(MappedBytes given, String why) {

@@ -29,7 +29,7 @@ import run.endive.wasm.WasmModule;
 import run.endive.wasm.types.SectionId;
 
 /**
- * Compiles a module to class files once, when it is prepared. Loading it then parses only a skeleton, and a class is
+ * Compiles a module to class files once, when it is prepared. Its skeleton is parsed for its first run, and a class is
  * defined and verified when one of its functions is first called.
  */
 public final class JvmEngine implements Engine {
@@ -46,15 +46,16 @@ public final class JvmEngine implements Engine {
     private static final int ACTIVE_SEGMENT = 0;
 
     private record LoadedClasses(
-            WasmModule skeleton, Constructor<? extends Machine> machine, long footprintBytes, long heapBytes)
+            Skeleton declarations, Constructor<? extends Machine> machine, long footprintBytes, long heapBytes)
             implements Code {
         @Override
         public Guest instantiate(MemorySegment memory, Host host) {
-            return new JvmGuest(skeleton, machine, memory, host);
+            return new JvmGuest(declarations.parsed(), machine, memory, host);
         }
 
         @Override
         public long heapBytesPerGuest() {
+            WasmModule skeleton = declarations.parsed();
             long tableEntries = skeleton.tableSection().tableCount() == 0
                     ? 0
                     : skeleton.tableSection().getTable(0).limits().min();
@@ -119,7 +120,7 @@ public final class JvmEngine implements Engine {
         try {
             var fields = new MessageFields(compiled, Set.of(JvmCode.CLASSES_FIELD_NUMBER));
             JvmCode code = JvmCode.parseFrom(fields.rest());
-            WasmModule skeleton = Skeleton.parse(code.getSkeleton());
+            var skeleton = new Skeleton(code.getSkeleton());
             Constructor<? extends Machine> machine = new GuestClassLoader(
                             fields.map(JvmCode.CLASSES_FIELD_NUMBER), classSpace)
                     .loadClass(ClassCompiler.MAIN_CLASS)

@@ -3,6 +3,8 @@ package dev.driftwood.continuation.engine.jvm;
 import com.google.protobuf.ByteString;
 import dev.driftwood.continuation.binary.BinaryModule;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import run.endive.wasm.Parser;
 import run.endive.wasm.WasmModule;
 import run.endive.wasm.types.CodeSection;
@@ -19,15 +21,31 @@ import run.endive.wasm.types.TableSection;
 import run.endive.wasm.types.TypeSection;
 
 /**
- * Parses a prepared module's declarations, which a node does before it has paid for them. Endive wants a body for each function,
- * but never looks at it. Even an empty one takes over 200 bytes, so all functions share one.
+ * A prepared module's declarations. Parsed, they take fifty times their size, so that waits for a run, by when they are paid for.
+ * Endive wants a body for each function, but never looks at it. Even an empty one takes over 200 bytes, so all functions share one.
  */
 final class Skeleton {
     private static final FunctionBody NO_BODY = new FunctionBody(List.of(), List.of());
 
-    private Skeleton() {}
+    private final ByteString bytes;
+    private volatile @Nullable WasmModule parsed;
 
-    static WasmModule parse(ByteString skeleton) {
+    Skeleton(ByteString bytes) {
+        this.bytes = bytes;
+    }
+
+    WasmModule parsed() {
+        WasmModule known = parsed;
+        return known == null ? parseOnce() : known;
+    }
+
+    private synchronized WasmModule parseOnce() {
+        WasmModule module = Objects.requireNonNullElseGet(parsed, () -> parse(bytes));
+        parsed = module;
+        return module;
+    }
+
+    private static WasmModule parse(ByteString skeleton) {
         WasmModule.Builder module = WasmModule.builder().withValidation(false);
         ByteString declarations =
                 BinaryModule.of(skeleton).without(SectionId.CODE).encode();

@@ -3,6 +3,7 @@ package dev.driftwood.continuation.engine.jvm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.management.ThreadMXBean;
 import dev.driftwood.continuation.CountingSupervisor;
 import dev.driftwood.continuation.Guests;
 import dev.driftwood.continuation.Inputs;
@@ -13,9 +14,12 @@ import dev.driftwood.continuation.Step;
 import dev.driftwood.continuation.Supervisor;
 import dev.driftwood.continuation.engine.jvm.split.SplitThresholds;
 import dev.driftwood.continuation.local.LocalRunner;
+import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.memory.WrittenPages;
 import dev.driftwood.continuation.prepare.Preparation;
 import dev.driftwood.continuation.run.FunctionRuntime;
+import dev.driftwood.continuation.run.LoadedCode;
+import dev.driftwood.continuation.run.StartUp;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +39,10 @@ class FootprintTest {
     private static final byte[] REPETITIVE = prepare(
             ("(func i32.const 0 " + "i32.load ".repeat(1_200) + "drop)").repeat(48),
             IntStream.rangeClosed(1, 48).mapToObj("(call %d)"::formatted).collect(Collectors.joining()));
+
+    private static final String LARGEST_DECLARATIONS =
+            ("(type (func (param " + "i32 ".repeat(100) + ")))").repeat(1_200)
+                    + "(table 100000 funcref) (elem (i32.const 0) func " + "0 ".repeat(100_000) + ")";
 
     @Test
     void elementSegmentsTakeNoHeapThatIsNotPaidFor() throws InvalidModuleException {
@@ -71,6 +79,38 @@ class FootprintTest {
 
         assertThat(usedHeap() - before).isLessThan(NOISE_BYTES);
         function.unload();
+    }
+
+    @Test
+    void theLargestDeclarationsTakeNoHeapUntilARunHasPaidForThem() throws InvalidModuleException {
+        byte[] prepared = prepare(LARGEST_DECLARATIONS, "");
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        new FunctionRuntime().load(REPETITIVE).unload();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        LoadedCode code = new FunctionRuntime().loadCode(MappedBytes.of(prepared));
+        LoadedFunction function = code.withImage(code.ownImage(), new CountingSupervisor(0));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(NOISE_BYTES);
+        assertThat(start(function, Supervisor.UNBOUNDED)).isInstanceOf(Step.Yielded.class);
+    }
+
+    @Test
+    void aStartUpPaysForThemToo() throws InvalidModuleException {
+        LoadedCode code = new FunctionRuntime().loadCode(MappedBytes.of(prepare(LARGEST_DECLARATIONS, "")));
+
+        assertThat(startUpWithin(code, 16 * MIB).problem().orElse("")).contains("could not spare the memory");
+        assertThat(startUpWithin(code, 256 * MIB).problem()).isEmpty();
+    }
+
+    private static StartUp startUpWithin(LoadedCode code, long bytes) {
+        return LocalRunner.onGuestThread(() -> {
+            try {
+                return code.captureStartUp(code.ownImage(), Limits.DEFAULT, new CountingSupervisor(bytes));
+            } catch (InvalidModuleException e) {
+                throw new AssertionError(e);
+            }
+        });
     }
 
     @Test
