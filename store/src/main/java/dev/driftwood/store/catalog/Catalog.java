@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -54,6 +56,9 @@ public final class Catalog {
     private final ReadLease lease;
     private final LeaseClock clock;
     private final InstantSource wallClock;
+
+    /** Changes that have lost a conflict go on one at a time. Together they would slow each winner down until it is in doubt. */
+    private final Semaphore turn = new Semaphore(1, true);
 
     public Catalog(GroupCalls groups, MeterRegistry meters) {
         this(groups, LeaseClock.SYSTEM, InstantSource.system());
@@ -125,6 +130,7 @@ public final class Catalog {
         boolean mayHaveCommitted = false;
         // A try that won at the last moment could not be published, and would leave in doubt what can still be refused.
         Deadline lastTry = Deadline.after(deadline.remaining().multipliedBy(2).dividedBy(3));
+        boolean hasTurn = false;
         try {
             do {
                 Transaction transaction = begin(deadline);
@@ -141,10 +147,15 @@ public final class Catalog {
                 } catch (OutcomeUnknown _) {
                     mayHaveCommitted = true;
                 }
+                hasTurn = hasTurn || (!mayHaveCommitted && awaitTurn(lastTry));
             } while ((mayHaveCommitted ? deadline : lastTry).pause(pauseAfterConflict()));
             throw new NotApplied("other changes kept getting in first");
         } catch (NotApplied e) {
             throw failure(e, mayHaveCommitted);
+        } finally {
+            if (hasTurn) {
+                turn.release();
+            }
         }
     }
 
@@ -166,6 +177,16 @@ public final class Catalog {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException.OutcomeUnknown("the change is saved, but other nodes may not know of it yet", e);
+        }
+    }
+
+    /** False once the deadline has passed or the thread is interrupted. */
+    private boolean awaitTurn(Deadline deadline) {
+        try {
+            return turn.tryAcquire(deadline.remainingNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -139,6 +140,35 @@ class CatalogTest {
                 .isInstanceOf(StoreException.Unavailable.class);
 
         assertThat(new Node().get("contested", patiently())).hasValue(1L);
+    }
+
+    /** Each try that loses costs the primary a commit, behind which the winners wait until they are in doubt. */
+    @Test
+    void theChangesOfOneNodeThatHaveLostAreTriedAgainOneAtATime() throws InterruptedException {
+        int changes = 16;
+        Node node = new Node();
+        var tries = new AtomicInteger();
+        var retrying = new AtomicInteger();
+        var mostAtOnce = new AtomicInteger();
+        Function<Transaction, Long> body = transaction -> {
+            int number = tries.incrementAndGet();
+            patiently().await(() -> tries.get() >= changes);
+            if (number > changes) {
+                mostAtOnce.accumulateAndGet(retrying.incrementAndGet(), Math::max);
+                briefly().await(() -> mostAtOnce.get() > 1);
+                retrying.decrementAndGet();
+            }
+            return increment(transaction);
+        };
+        List<Thread> threads = IntStream.range(0, changes)
+                .mapToObj(_ -> Thread.startVirtualThread(() -> node.catalog.change(patiently(), body)))
+                .toList();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+
+        assertThat(new Node().get("count", patiently())).hasValue((long) changes);
+        assertThat(mostAtOnce).hasValue(1);
     }
 
     @Test
