@@ -19,7 +19,7 @@ A node hears from only a few others, so its own suspicions would not do. It asks
 
 - An outage can outlast even that time. The hold at first had no bound, which [was a bug](990-an-outage-could-stop-collection-for-ever.md).
 - A holder with less than twice its reserve free has its shard collect as usual. Otherwise one dead shard would in time stop every write. Only pins could keep less, and we did not build them.
-- A shard whose holders all answer, but whose disks have stalled, is noticed only by the nodes that have lately called those holders. Probing every shard from every node would grow with the square of the cluster.
+- A shard whose holders all answer, but whose disks have stalled, is noticed only by the nodes that have lately called those holders. Probing every shard from every node would grow with the square of the cluster. [Entry 656](656-stalled-disks-did-not-count-as-an-outage.md) has since mended this one.
 
 ## Test
 

@@ -40,7 +40,7 @@ See [511](511-calls-wait-while-a-lead-moves.md), [820](820-refusals-kept-cold-no
 
 ## Test
 
-The known issues that these entries describe have theirs. The late triggers, and the late calls of seeds 9149, 9124 and 10012, have none of their own.
+The known issues that these entries describe have theirs. The late triggers [got one later](656-stalled-disks-did-not-count-as-an-outage.md). The late calls of seeds 9149, 9124 and 10012 have none of their own.
 
 ## Cost
 

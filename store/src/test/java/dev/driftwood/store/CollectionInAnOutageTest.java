@@ -61,14 +61,25 @@ class CollectionInAnOutageTest extends StoreScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "An outage of two hours, or one with full disks, can leave a suspended invocation half done",
+            with = "it is kept")
+    void oneThatWaitingWorkNeedsIsKeptHoweverLongTheOutageLasts() {
+        leadAfterLives(12);
+        int before = rig.log.applied();
+        eventually().until(() -> !isKept() || rig.log.applied() >= before + 30 * TICKS);
+
+        assertThat(isKept()).as("it is kept").isTrue();
+    }
+
+    @Test
     void butNotUntilAnyHoldersDiskIsFull() throws Exception {
         withAFollowerNearItsReserve(() -> eventually().until(() -> !isKept()));
     }
 
     @Test
     @ExpectedToFail(
-            issue =
-                    "An outage of two hours, or one with full or stalled disks, can leave a suspended invocation half done",
+            issue = "An outage of two hours, or one with full disks, can leave a suspended invocation half done",
             with = "it is kept")
     void oneThatWaitingWorkNeedsIsKeptEvenThen() throws Exception {
         withAFollowerNearItsReserve(() -> {

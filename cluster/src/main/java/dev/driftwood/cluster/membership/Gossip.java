@@ -135,6 +135,7 @@ final class Gossip implements AutoCloseable {
                 .setBehind(own.isBehind())
                 .setReceiving(own.isReceiving())
                 .setStarved(transport.lag().isStarved())
+                .setSlowDisk(transport.ownDisk().isSlow())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());
         if (theirs.getEpoch() > map.epoch()) {
             fetchSoon(caller.address());

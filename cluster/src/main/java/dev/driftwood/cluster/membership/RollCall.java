@@ -52,7 +52,7 @@ final class RollCall {
     /** Counts starvation as well as silence, since a starved node often answers too late. */
     private final Absences unfitness;
 
-    /** Members whose last answer said that they are starved, or that they wait for their witnesses. */
+    /** Members whose last answer said that they are starved, that their disks are slow or stalled, or that they wait for their witnesses. */
     private Set<NodeId> impaired = Set.of();
 
     private Set<NodeId> behind = Set.of();
@@ -99,7 +99,7 @@ final class RollCall {
         absences.record(map, answered, length, hasMajority);
         unfitness.record(map, fit, length, hasMajority);
         lastRoundNanos = now;
-        impaired = saying(replies, reply -> reply.getStarved() || reply.getWaiting());
+        impaired = saying(replies, reply -> reply.getStarved() || reply.getSlowDisk() || reply.getWaiting());
         behind = saying(replies, SyncReply::getBehind);
         shortOfRoom = saying(replies, SyncReply::getShortOfRoom);
         stalls.record(map, absences.silent(), saying(replies, SyncReply::getReceiving), length);

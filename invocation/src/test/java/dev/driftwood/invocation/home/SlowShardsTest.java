@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards {
     private static final ShardId WRITTEN = new ShardId(2);
     private static final ShardId CHILD = new ShardId(3);
+    private static final String TRIGGERED_ID = InvocationIds.routed("event", "id");
     private static final Instant STARTED_AT = Instant.ofEpochSecond(1000);
 
     private boolean isSilent;
@@ -285,6 +286,35 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
         assertThat(entry().getAttempts()).as("a second attempt").isGreaterThan(1);
     }
 
+    @Test
+    @ExpectedToFail(
+            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
+            with = "attempts to finish the trigger's work")
+    void aTriggersWorkGoesOnWithinThePromisedTimeWhileCommitsStaySlow() throws Exception {
+        leaveATriggersWorkHalfDoneOnSlowDisks();
+
+        assertThat(started).as("attempts to finish the trigger's work").isNotEmpty();
+    }
+
+    @Test
+    void itDoesGoOnOnceTheyAreQuick() throws Exception {
+        leaveATriggersWorkHalfDoneOnSlowDisks();
+        stepOfAnEnding = Duration.ZERO;
+        reviewUntil(Watch.PROMISED_TIME.multipliedBy(2));
+
+        assertThat(started).isNotEmpty();
+    }
+
+    private void leaveATriggersWorkHalfDoneOnSlowDisks() throws HomeUnreachable, NotApplied {
+        InvocationNumber number = accept(TRIGGERED_ID);
+        Entry.Builder triggered = homes.find(TRIGGERED_ID).orElseThrow().toBuilder();
+        triggered.getRequestBuilder().getOriginBuilder().setSubscription(1);
+        new Entries.Editor(table).update(triggered);
+        homes.block(number, Blocked.newBuilder().setName("test/written").build());
+        stepOfAnEnding = Duration.ofSeconds(3);
+        reviewUntil(Watch.PROMISED_TIME);
+    }
+
     private void blockWhileCommitsAreSlowFor(Duration time) throws HomeUnreachable, NotApplied {
         acceptAndBlock();
         stepOfAnEnding = Duration.ofSeconds(3);
@@ -360,9 +390,13 @@ class SlowShardsTest extends ReviewedHome implements ShardCircuitBreaker.Shards 
     }
 
     private InvocationNumber accept() throws HomeUnreachable {
+        return accept("id");
+    }
+
+    private InvocationNumber accept(String id) throws HomeUnreachable {
         var first = FirstStep.newBuilder().setIntent(Intent.newBuilder().setKey("test/written"));
         Request request = Request.newBuilder()
-                .setId("id")
+                .setId(id)
                 .setTimeMillis(sentAt.toEpochMilli())
                 .build();
         return InvocationNumber.of(
