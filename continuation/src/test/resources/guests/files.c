@@ -302,6 +302,88 @@ static void copy_a_stale_read_of_a_task(void) {
   dw_put("b/out", read->bytes, read->length, NULL);
 }
 
+static void edit_with(const void *text) { CHECK(write(open("/b/data", O_RDWR), text, 3) == 3); }
+
+static dw_bytes get_in_a_task(size_t index, void *path) {
+  (void)index;
+  return (dw_bytes){(uint8_t *)get(path), 3};
+}
+
+static void edit_what_a_task_read(void) {
+  dw_bytes *read = dw_fork(1, get_in_a_task, "/b/data");
+  let_another_write();
+  edit_with(read->bytes);
+}
+
+static dw_bytes open_in_a_task(size_t index, void *key) {
+  (void)index;
+  dw_open(key);
+  return (dw_bytes){"", 0};
+}
+
+static void edit_a_stale_read_after_a_tasks_look(void) {
+  const char *text = get("/b/data");
+  let_another_write();
+  dw_fork(1, open_in_a_task, "b/data");
+  edit_with(text);
+}
+
+static void edit_what_the_sdk_read(void) {
+  char text[3];
+  dw_read(dw_open("b/data"), 0, text, sizeof text);
+  let_another_write();
+  edit_with(text);
+}
+
+static void edit_what_the_sdk_mapped(void) {
+  dw_view view = dw_map(dw_open("b/data"), 0, 3);
+  let_another_write();
+  edit_with(view.bytes);
+}
+
+static void replace_a_stale_read_of_the_sdk(void) {
+  char text[4] = "";
+  dw_object object = dw_open("b/data");
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  dw_read(object, 0, text, 3);
+  put("/b/data", text);
+}
+
+static void put_a_stale_read_under_a_lock_of_the_sdk(void) {
+  char text[3];
+  dw_object object = dw_open("b/data");
+  let_another_write();
+  CHECK(dw_write_if("b/lock", "", 0, DW_IF_ABSENT, NULL));
+  dw_read(object, 0, text, sizeof text);
+  dw_put("b/data", text, sizeof text, NULL);
+}
+
+static void edit_own_writes_however_they_were_read(void) {
+  char text[3];
+  put("/b/data", "one");
+  dw_object object = dw_open("b/data");
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  for (int round = 0; round < 2; round++) {
+    dw_read(object, 0, text, sizeof text);
+    dw_fork(1, get_in_a_task, "/b/data");
+    int file = open("/b/data", O_RDWR);
+    CHECK(write(file, "two", 3) == 3 && close(file) == 0);
+  }
+  dw_delete("b/data");
+  dw_read(object, 0, text, sizeof text);
+  int file = open("/b/data", O_RDWR | O_CREAT);
+  CHECK(pwrite(file, "new", 3, 0) == 3 && close(file) == 0 && rmdir("/b/lock") == 0);
+}
+
+static void fail_after_a_report_of_a_database(void) {
+  char header[100];
+  CHECK(read(open("/counters/db", O_RDWR), header, sizeof header) == sizeof header);
+  CHECK(mkdir("/counters/db.lock", 0777) == 0);
+  dw_put("counters/report", "row", 3, NULL);
+  dw_fail("bad_row", "the next row is bad");
+}
+
 static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
 
 static void copy_beside_a_new_folder(void) { put("/b/out", read_stale_under("/b/folder")); }
@@ -596,7 +678,10 @@ int main(int argc, char **argv) {
                CASE(fail_while_writing_a_new_file), CASE(claim_by_unlinking), CASE(replace_under_anothers_folder),
                CASE(replace_after_a_stale_size), CASE(append_after_a_stale_size), CASE(edit_after_a_stale_read_and_a_fresh_one),
                CASE(edit_after_other_folders), CASE(edit_unread_after_locking_again), CASE(fail_after_closing_one_of_two),
-               CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(edit_what_a_task_read), CASE(edit_a_stale_read_after_a_tasks_look), CASE(edit_what_the_sdk_read),
+               CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
+               CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
+               CASE(fail_after_a_report_of_a_database), CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

@@ -8,8 +8,12 @@ public sealed interface Outcome {
 
     record Succeeded(String stdout, String stderr) implements Outcome {}
 
-    /** How one task of a {@linkplain Effect.Fork fork} succeeds. */
-    record Returned(ByteString result, String stdout, String stderr) implements Outcome {}
+    /**
+     * How one task of a {@linkplain Effect.Fork fork} succeeds.
+     *
+     * @param reads which versions it has read, in a form that only its parent's run understands
+     */
+    record Returned(ByteString result, ByteString reads, String stdout, String stderr) implements Outcome {}
 
     /**
      * The function's own fault: running it again with the same answers would fail again.

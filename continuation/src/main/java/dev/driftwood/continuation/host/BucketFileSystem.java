@@ -212,6 +212,7 @@ final class BucketFileSystem implements FileSystem {
     /** The key has been deleted or replaced. Descriptors that are open on it keep what they had. */
     void unlinkFilesAt(String key, Answer.@Nullable Found last) {
         environment.inodes.storedAt(key).forEach(inode -> environment.inodes.unlink(inode, last));
+        environment.descriptors.unlinkObjectsAt(key);
         environment.reads.forget(key);
     }
 

@@ -5,10 +5,12 @@ import dev.driftwood.continuation.host.Descriptor.Stream;
 import dev.driftwood.continuation.wire.DirectoryState;
 import dev.driftwood.continuation.wire.ObjectRange;
 import dev.driftwood.continuation.wire.OpenDescriptor;
+import dev.driftwood.continuation.wire.OpenDescriptor.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** A function's open descriptors, by number. */
 final class Descriptors {
@@ -47,7 +49,7 @@ final class Descriptors {
                                     environment.inodes.atIndex(
                                             descriptor.getFile().getInode()),
                                     descriptor.getFile());
-                        case OBJECT -> object(descriptor.getObject());
+                        case OBJECT -> object(descriptor.getObject(), descriptor.getSince());
                         case DIRECTORY -> new Directory(descriptor.getDirectory(), environment.reservation);
                         case STREAM, KIND_NOT_SET -> stream(descriptor.getStream());
                     });
@@ -75,14 +77,19 @@ final class Descriptors {
     }
 
     /** Empty unless the SDK opened it. */
-    Optional<Pin> pinOf(int number) {
-        return open.get(number) instanceof OpenObject(var pin) ? Optional.of(pin) : Optional.empty();
+    Optional<OpenObject> objectAt(int number) {
+        return open.get(number) instanceof OpenObject object ? Optional.of(object) : Optional.empty();
+    }
+
+    List<OpenObject> objects() {
+        return open.values().stream()
+                .filter(OpenObject.class::isInstance)
+                .map(OpenObject.class::cast)
+                .toList();
     }
 
     boolean hasObjectOpen(String key) {
-        return open.values().stream()
-                .anyMatch(descriptor ->
-                        descriptor instanceof OpenObject(var pin) && pin.key().equals(key));
+        return objects().stream().anyMatch(object -> object.pin().key().equals(key));
     }
 
     boolean hasOpen(Inode inode) {
@@ -90,10 +97,22 @@ final class Descriptors {
     }
 
     void repinObjects(Pin written) {
-        open.replaceAll((_, descriptor) ->
-                descriptor instanceof OpenObject(var pin) && pin.key().equals(written.key())
-                        ? new OpenObject(written)
-                        : descriptor);
+        replaceObjects(object -> object.pin().key().equals(written.key()) ? new OpenObject(written) : object);
+    }
+
+    void unlinkObjectsAt(String key) {
+        replaceObjects(
+                object -> object.pin().key().equals(key) ? new OpenObject(object.pin(), Since.UNLINKED) : object);
+    }
+
+    void noteLockTaken() {
+        files().forEach(OpenFile::settlePosition);
+        replaceObjects(
+                object -> object.since() == Since.NOTHING ? new OpenObject(object.pin(), Since.LOCK_TAKEN) : object);
+    }
+
+    private void replaceObjects(UnaryOperator<OpenObject> change) {
+        open.replaceAll((_, descriptor) -> descriptor instanceof OpenObject object ? change.apply(object) : descriptor);
     }
 
     boolean mayWrite(Inode inode) {
@@ -178,8 +197,8 @@ final class Descriptors {
             case OpenFile file ->
                 wire.setFile(file.toWire().setInode(environment.inodes.indexOf(file.inode)))
                         .build();
-            case OpenObject(var pin) ->
-                wire.setObject(Pin.toWire(pin.read(0, 0))).build();
+            case OpenObject(var pin, var since) ->
+                wire.setObject(Pin.toWire(pin.read(0, 0))).setSince(since).build();
             case Directory directory -> wire.setDirectory(directory.toWire()).build();
             case Stream stream -> streamToWire(stream);
         };
@@ -189,9 +208,9 @@ final class Descriptors {
         return OpenDescriptor.newBuilder().setStream(STREAMS.indexOf(stream)).build();
     }
 
-    private static OpenObject object(ObjectRange wire) {
-        Environment.requireSound(wire.getObjectBytes() >= 0, "an open object");
-        return new OpenObject(new Pin(wire.getKey(), wire.getVersion(), wire.getObjectBytes()));
+    private static OpenObject object(ObjectRange wire, Since since) {
+        Environment.requireSound(wire.getObjectBytes() >= 0 && since != Since.UNRECOGNIZED, "an open object");
+        return new OpenObject(new Pin(wire.getKey(), wire.getVersion(), wire.getObjectBytes()), since);
     }
 
     private static Stream stream(int number) {

@@ -214,12 +214,13 @@ public final class Environment {
     void becomeTask(int index) {
         entropy.branch(effects.performed(), index);
         effects.becomeTask();
+        reads.becomeTask();
         stdout.free();
         stderr.free();
     }
 
     Outcome.Returned returning(ByteString result) {
-        return new Outcome.Returned(result, stdout.text(), stderr.text());
+        return new Outcome.Returned(result, reads.forTheParent(), stdout.text(), stderr.text());
     }
 
     private Outcome outcome() {

@@ -32,6 +32,7 @@ final class ForkCalls {
         Struct lengths = environment.memory.struct(call.u32(1), call.u32(0) * Integer.BYTES);
         environment.writeBehind.beforeEffect(null);
         environment.inodes.stored().forEach(inode -> inode.suspectIfPinnedBeforeLock(environment));
+        environment.descriptors.objects().forEach(object -> object.suspectIfPinnedBeforeLock(environment));
         environment.joined.free();
         Answer answer = environment.effects.perform(new Effect.Fork(call.i32(0)));
         if (answer instanceof Answer.Task task) {
@@ -58,10 +59,11 @@ final class ForkCalls {
         environment.effects.countTasks(task.usage().effects());
         task.usage().looks().forEach(environment.looks::note);
         return switch (task.outcome()) {
-            case Outcome.Returned(var result, var stdout, var _) -> {
+            case Outcome.Returned(var result, var reads, var stdout, var _) -> {
                 if (result.size() > Effect.Fork.MAX_BYTES_OF_ALL_RESULTS - environment.joined.size()) {
                     throw tooLarge("its tasks return", Effect.Fork.MAX_BYTES_OF_ALL_RESULTS);
                 }
+                environment.reads.addThoseOfATask(reads);
                 environment.print(bytesOf(stdout));
                 environment.joined.write(environment.joined.size(), MemorySegment.ofArray(result.toByteArray()));
                 yield result.size();

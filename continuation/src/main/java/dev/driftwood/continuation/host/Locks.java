@@ -85,7 +85,7 @@ final class Locks {
         }
         environment.reads.noteLockTaken(FileStatus.numberOf(key));
         environment.staleReads.noteLockTaken(key);
-        environment.descriptors.files().forEach(OpenFile::settlePosition);
+        environment.descriptors.noteLockTaken();
         environment.inodes.stored().forEach(inode -> inode.noteLockTaken(environment.descriptors.mayWrite(inode)));
     }
 

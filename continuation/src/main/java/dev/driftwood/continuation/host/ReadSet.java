@@ -1,7 +1,10 @@
 package dev.driftwood.continuation.host;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.wire.ReadState;
+import dev.driftwood.continuation.wire.TaskReads;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a run has read of each stored file, through any descriptor, so that its writes can be conditional on that.
+ * What a run has read of each stored file, through any descriptor or task, so that its writes can be conditional on that.
  *
  * <p>A run meets a newer version when it opens a file again or takes a lock. It may change that version once it has
  * looked at it, and has read again the bytes that it had read before. If it has released the lock that it read them under and
@@ -65,6 +68,49 @@ final class ReadSet {
                 .setUnderLock(isLocked)
                 .clearLocks()
                 .addAllLocks(locks);
+    }
+
+    /** A task writes nothing, so it keeps only what its parent has yet to learn. */
+    void becomeTask() {
+        environment.reservation.giveBackOnHeap((long) HEAP_BYTES_OF_A_FILE * files.size());
+        files.clear();
+    }
+
+    ByteString forTheParent() {
+        return TaskReads.newBuilder().addAllReads(toWire()).build().toByteString();
+    }
+
+    void addThoseOfATask(ByteString reads) {
+        try {
+            TaskReads.parseFrom(reads).getReadsList().forEach(this::add);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("a task's reads are damaged", e);
+        }
+    }
+
+    /** A task's span may have gaps, so it never counts as reading an older version's bytes again. */
+    private void add(ReadState task) {
+        ReadState.Builder read = files.get(task.getFile());
+        if (read == null) {
+            put(task.toBuilder());
+            return;
+        }
+        if (read.getRelocked() && task.getTo() > 0) {
+            read.clear().mergeFrom(task);
+            return;
+        }
+        boolean isStale = !isCurrent(read, task.getVersion()) || task.getStaleFrom() < task.getStaleTo();
+        boolean hadBytes = read.getTo() > 0;
+        if (task.getTo() > 0) {
+            read.setFrom(hadBytes ? Math.min(read.getFrom(), task.getFrom()) : task.getFrom())
+                    .setTo(Math.max(read.getTo(), task.getTo()))
+                    .clearLocks()
+                    .addAllLocks(task.getLocksList());
+        }
+        if (isStale && (hadBytes || task.getStaleFrom() < task.getStaleTo())) {
+            read.setStaleFrom(read.getFrom()).setStaleTo(read.getTo());
+        }
+        read.setVersion(task.getVersion()).setUnderLock(read.getUnderLock() || task.getUnderLock());
     }
 
     /** Before that version is changed in place. */

@@ -10,6 +10,7 @@ import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.InputLook;
 import dev.driftwood.continuation.Outcome.Failed;
+import dev.driftwood.continuation.host.Descriptor.OpenObject;
 import dev.driftwood.continuation.host.GuestMemory.Struct;
 import dev.driftwood.continuation.host.HostFunction.Arguments;
 import dev.driftwood.continuation.host.Interruption.Failure;
@@ -116,22 +117,27 @@ final class SdkCalls {
             throw GuestMemory.misuse("more than " + Descriptors.MAX_OPEN + " objects to keep open at once");
         }
         if (environment.effects.perform(new Effect.Open(key)) instanceof Answer.Found found) {
-            return environment.descriptors.add(new Descriptor.OpenObject(new Pin(key, found.version(), found.size())));
+            return environment.descriptors.add(new OpenObject(new Pin(key, found.version(), found.size())));
         }
         return MISSING;
     }
 
     static long describe(Environment environment, Arguments call) {
-        Pin pin = pin(environment, call);
-        return putInfo(environment.memory.struct(call.u32(1), INFO_BYTES), 0, pin.version(), pin.size());
+        OpenObject object = toRead(environment, call);
+        Struct info = environment.memory.struct(call.u32(1), INFO_BYTES);
+        object.noteRead(environment, 0, 0);
+        return putInfo(info, 0, object.pin().version(), object.pin().size());
     }
 
     static long read(Environment environment, Arguments call) {
         MemorySegment buffer = environment.memory.bytes(call.u32(2), call.u32(3));
-        return environment
+        OpenObject object = toRead(environment, call);
+        long count = environment
                 .readAhead
-                .read(pin(environment, call), offset(call), buffer.byteSize())
+                .read(object.pin(), offset(call), buffer.byteSize())
                 .copyTo(buffer);
+        object.noteRead(environment, offset(call), buffer.byteSize());
+        return count;
     }
 
     static long map(Environment environment, Arguments call) {
@@ -140,11 +146,13 @@ final class SdkCalls {
         if (address % Range.PAGE_BYTES != 0) {
             throw GuestMemory.misuse("an address to map at that is not a page's");
         }
-        Effect.Read read = pin(environment, call).read(offset(call), pages.byteSize());
+        OpenObject object = toRead(environment, call);
+        Effect.Read read = object.pin().read(offset(call), pages.byteSize());
         if (read.length() > 0) {
             environment.effects.read(read).copyTo(pages);
             environment.views.add(address, read);
         }
+        object.noteRead(environment, offset(call), pages.byteSize());
         return read.length();
     }
 
@@ -292,15 +300,15 @@ final class SdkCalls {
         return (spelling + '\0').getBytes(ISO_8859_1);
     }
 
-    private static Pin pin(Environment environment, Arguments call) {
+    private static OpenObject toRead(Environment environment, Arguments call) {
         environment.writeBehind.beforeRead();
         return requireOpen(environment, call);
     }
 
-    private static Pin requireOpen(Environment environment, Arguments call) {
+    private static OpenObject requireOpen(Environment environment, Arguments call) {
         return environment
                 .descriptors
-                .pinOf(call.i32(0))
+                .objectAt(call.i32(0))
                 .orElseThrow(() -> GuestMemory.misuse("an object that is not open"));
     }
 

@@ -111,6 +111,13 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    void whatItsTasksAndTheSdkReadOfItsOwnWritesIsNoConflict() {
+        assertThat(besideAnotherWriter("edit_own_writes_however_they_were_read"))
+                .isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/data")).isEqualTo("new");
+    }
+
+    @Test
     void aDescriptorFollowsItsFileThroughARenameThoughAnotherHasWrittenIt() {
         objects.put("b/data", "old".getBytes(UTF_8));
 
@@ -127,7 +134,13 @@ class ConcurrentFilesTest {
                 "edit_unread_after_locking_again",
                 "replace_after_a_stale_size",
                 "append_after_a_stale_size",
-                "edit_after_a_stale_read_and_a_fresh_one"
+                "edit_after_a_stale_read_and_a_fresh_one",
+                "edit_what_a_task_read",
+                "edit_a_stale_read_after_a_tasks_look",
+                "edit_what_the_sdk_read",
+                "edit_what_the_sdk_mapped",
+                "replace_a_stale_read_of_the_sdk",
+                "put_a_stale_read_under_a_lock_of_the_sdk"
             })
     void anEditOfWhatAnotherHasReplacedIsAConflictWhateverCameBetween(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));

@@ -159,7 +159,8 @@ public record DryRun(
                 if (!(tasks.getLast().outcome() instanceof Outcome.Returned returned)) {
                     break;
                 }
-                if (!session.tryKeep(returned.result().size())) {
+                if (!session.tryKeep(
+                        (long) returned.result().size() + returned.reads().size())) {
                     throw new Superseded("there is no memory for the results of its dry run");
                 }
             }

@@ -49,7 +49,9 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
         }
         if (effectsLeft == IN_A_TASK) {
             String line = "opened " + effect.key() + " " + ((Answer.Found) answer).version() + "\n";
-            return new Step.Finished(new Outcome.Returned(ByteString.copyFromUtf8(line), "", ""), usageAfter(id, line));
+            return new Step.Finished(
+                    new Outcome.Returned(ByteString.copyFromUtf8(line), ByteString.EMPTY, "", ""),
+                    usageAfter(id, line));
         }
         if (answer instanceof Answer.Joined(var tasks)) {
             String lines = tasks.stream()
