@@ -77,8 +77,11 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
             log.info("The function failed: {}", failed.code().replaceAll("\\p{Cntrl}", " "));
         }
         Ending ending = attempt.ending(outcome);
-        Optional<Effect.Write> last =
-                attempt.heldWrite().filter(write -> InvocationIds.isAtHome(attempt.id(), write.key()));
+        // Home may have to release a failure's locks, which comes after its last write and before its ending.
+        boolean mayLeaveLocks =
+                outcome instanceof Outcome.Failed && attempt.history().step() > 0;
+        Optional<Effect.Write> last = attempt.heldWrite()
+                .filter(write -> !mayLeaveLocks && InvocationIds.isAtHome(attempt.id(), write.key()));
         if (last.isPresent() && finishWith(attempt, ending, last.get()) instanceof Steps.Finish.Ended(var entry)) {
             return entry;
         }

@@ -2,6 +2,7 @@ package dev.driftwood.lab.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.invocation.home.InvocationIds;
 import dev.driftwood.lab.Checkout;
 import dev.driftwood.lab.Parallel;
 import dev.driftwood.lab.client.InvocationReply;
@@ -89,6 +90,25 @@ class FilesOnAClusterTest {
                 .containsExactly("counters/plain/", "counters/abandoned.lock/", "counters/abandoned.lock/");
         assertThat(statusOf("/counters/abandoned.lock/")).isEqualTo(404);
         assertThat(statusOf("/counters/plain/")).isEqualTo(200);
+    }
+
+    @Test
+    void aDatabasesLockIsReleasedThoughTheFailuresLastWriteIsAtItsHome() {
+        cluster.client()
+                .put("counters/db", "SQLite format 3\0" + " ".repeat(4080))
+                .orThrow();
+
+        InvocationReply reply = cluster.invoke(
+                cluster.nodes().nodes().getFirst(),
+                InvocationIds.routed("export", "counters/report"),
+                "files",
+                Map.of("argv", List.of("files", "fail_after_a_report_of_a_database")));
+
+        assertThat(reply.errorCode()).isEqualTo("bad_row");
+        assertThat(reply.writes())
+                .extracting(InvocationReply.Write::key)
+                .containsExactly("counters/db.lock/", "counters/report", "counters/db.lock/");
+        assertThat(statusOf("/counters/db.lock/")).isEqualTo(404);
     }
 
     @Test
