@@ -21,6 +21,7 @@ static void check_page(continuity *self, container *file) {
   uint32_t stream = little32(page + 14), number = little32(page + 18);
   // The next stream of a chain begins where one has ended.
   if (!self->has_started || (self->page == 0 && page[5] & IS_FIRST_PAGE)) self->stream = stream;
+  self->has_met_another_stream |= self->has_started && page[5] & IS_FIRST_PAGE;
   self->has_started = true;
   if (stream != self->stream) return;
   if (self->page != 0 && number > self->page) container_fail_corrupt(file, "a part of its sound is missing");

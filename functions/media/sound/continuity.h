@@ -7,7 +7,7 @@
 // It is zeros at the start, and after a seek: pages have times, so it does not matter what is jumped over.
 typedef struct {
   int64_t position;  // In the object, of the first header that has not been checked.
-  bool has_started;
+  bool has_started, has_met_another_stream;
   uint32_t stream, page;  // The track's serial number, and that of its next page, or 0 if any may come.
 } continuity;
 

@@ -36,7 +36,7 @@ struct sound {
   AVFrame *decoded;
   SwrContext *converter;
   int rate, channels;
-  bool is_lossless;
+  bool is_lossless, has_sought;
   int64_t origin;                // The timestamp of the first sample.
   int64_t start, position, end;  // Of the excerpt, and of the next frame to give.
   AVFrame *block;                // The latest sound that was decoded, in the format that we give.
@@ -213,6 +213,7 @@ static bool seek_to_start(sound *self, int64_t lead) {
   self->continuity = (continuity){0};
   if (lead >= self->start) container_rewind(&self->file);
   bool is_rewound = lead >= self->start || !container_seek(&self->file, time);
+  self->has_sought = lead < self->start;
   avcodec_flush_buffers(self->decoder);
   self->block_start = UNKNOWN;
   while (self->block_start == UNKNOWN && decode(self)) {
@@ -222,10 +223,20 @@ static bool seek_to_start(sound *self, int64_t lead) {
   return self->block_start != UNKNOWN && self->block_start <= self->start - (self->is_lossless ? 0 : lead / 2);
 }
 
-// ADTS has neither an index nor timestamps, but all its packets are equally long. Those of MP3 say how long they are.
+// The code of an ADTS frame's rate is in bits 2 to 5 of its third byte.
+static int adts_rate(const AVPacket *packet) {
+  static const int RATES[16] = {96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350};
+  return packet->size > 2 ? RATES[packet->data[2] >> 2 & 15] : 0;
+}
+
+// ADTS has neither an index nor timestamps, but all its packets of one rate are equally long. Those of MP3 say how long they are.
 static void skip_to_start(sound *self, int64_t lead) {
   if (container_is(&self->file, "aac")) {
-    while (self->block_start < self->start - lead && read_packet(self)) self->block_start += self->block->nb_samples;
+    int first_rate = adts_rate(self->packet);
+    for (double start = self->block_start; start < self->start - lead && read_packet(self); self->block_start = start) {
+      int rate = adts_rate(self->packet);
+      start += self->block->nb_samples * (rate > 0 && first_rate > 0 ? (double)first_rate / rate : 1);
+    }
     return;
   }
   while (frames_in(self, self->packets_end - self->origin) < self->start - lead && read_packet(self)) continue;
@@ -318,6 +329,11 @@ static sound_block next_stored(sound *self) {
   if (self->position == self->end) return (sound_block){0};
   while (self->block_start == UNKNOWN || self->position >= self->block_start + self->block->nb_samples) {
     if (!decode(self)) {
+      // After a seek, Ogg's demuxer drops the later streams of a chain. It follows them if it reads from the start.
+      if (self->has_sought && self->continuity.has_met_another_stream) {
+        seek_to_start(self, self->start);
+        continue;
+      }
       check_end(self);
       if (self->position == self->start && !is_cut_up(self)) fail_past_end(self);
       self->end = self->position;

@@ -285,6 +285,53 @@ class TranscodeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ogg", "opus", "oga"})
+    void anExcerptGoesOnIntoTheNextStreamOfAChain(String format) {
+        bench.ffmpeg("-t 7 -i tune.wav -t 7 first." + format + " -t 3 second." + format);
+        bench.shell("cat first." + format + " second." + format + " >chain");
+
+        assertThat(transcode("chain", "'output': 'b/out.mp3', 'start_ms': 6000, 'length_ms': 3000"))
+                .isEqualTo(3000);
+        bench.ffmpeg("-i out.mp3 -t 0.9 start.wav");
+        assertSoundsLike("start.wav", "tune.wav", 6000, 900);
+    }
+
+    @Test
+    void adtsWhoseRateChangesIsAsLongWhereverItsExcerptBegins() {
+        bench.ffmpeg("-i tune.wav -t 3 first.aac -t 6 -ar 22050 second.aac");
+        bench.shell("cat first.aac second.aac >joined");
+        long whole = transcode("joined", "'output': 'b/out.mp3'");
+
+        assertThat(transcode("joined", "'output': 'b/out.mp3', 'start_ms': 5500"))
+                .isCloseTo(whole - 5500, within(30L));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "signal to noise")
+    void anExcerptOfFlacsThatWereJoinedComesFromTheFirst() {
+        bench.ffmpeg("-i tune.wav -t 4 first.flac");
+        bench.ffmpeg("-ss 9 -t 4 -i tune.wav second.flac");
+        bench.shell("cat first.flac second.flac >joined");
+        transcode("joined", "'output': 'b/out.mp3', 'start_ms': 3000, 'length_ms': 500");
+
+        assertSoundsLike("out.mp3", "tune.wav", 3000, 500);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "the chain's length")
+    void aChainOfOggStreamsIsProbedAsLongAsItPlays() {
+        bench.ffmpeg("-i tune.wav -t 2 first.ogg -t 2 second.ogg");
+        bench.shell("cat first.ogg second.ogg >chain");
+
+        assertThat(bench.run("probe", "'source': 'b/chain'")
+                        .result()
+                        .path("duration_ms")
+                        .asLong())
+                .as("the chain's length")
+                .isCloseTo(4000, within(50L));
+    }
+
     @Test
     void framesWithinATagAreNotPlayed() {
         bench.ffmpeg("-t 3 -i tune.wav -b:a 320k -ar 32000 -write_xing 0 -id3v2_version 0 frames.mp3");
