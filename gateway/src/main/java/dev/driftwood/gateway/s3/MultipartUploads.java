@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +55,9 @@ final class MultipartUploads {
 
     private final Storage storage;
     private final Staging staging;
+
+    /** By the upload's id. Each has a request under way, which bounds them. */
+    private final Map<String, CompletableFuture<Void>> completing = new ConcurrentHashMap<>();
 
     /** A part as the completing request names it. */
     private record NamedPart(int number, String etag, Map<String, String> elements) {}
@@ -90,6 +95,24 @@ final class MultipartUploads {
         Condition condition = Preconditions.forWrite(request, name, caller);
         MultipartChecksums.requireSupported(request);
         List<NamedPart> named = namedParts(request);
+        // A client that tires of waiting sends it again. A second copy would only slow the first, whose end it then
+        // finds.
+        var done = new CompletableFuture<Void>();
+        CompletableFuture<Void> earlier;
+        while ((earlier = completing.putIfAbsent(uploadId(request), done)) != null) {
+            earlier.join();
+        }
+        try {
+            return complete(name, request, caller, condition, named);
+        } finally {
+            completing.remove(uploadId(request));
+            done.complete(null);
+        }
+    }
+
+    private Response complete(
+            ObjectName name, Request request, Caller caller, Condition condition, List<NamedPart> named)
+            throws IOException {
         String etag = etagOf(named);
         Upload upload;
         List<Slice> parts;

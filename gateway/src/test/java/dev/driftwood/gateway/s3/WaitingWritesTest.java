@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.load.AdmissionController;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.auth.Permissions;
@@ -26,12 +28,15 @@ import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.testing.ExpectedToFail;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -41,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,6 +70,10 @@ class WaitingWritesTest {
             new RequestAdmission(
                     new Budget("objects", 64 * MIB), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime)),
             _ -> !this.looksDown);
+    private final MultipartUploads uploads =
+            new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
+    private final AtomicInteger puts = new AtomicInteger();
+    private volatile boolean arePutsSlow;
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
@@ -89,6 +99,45 @@ class WaitingWritesTest {
         assertThat(statusOf("PUT /box/clip HTTP/1.1\r\nx-amz-copy-source: box/source", ""))
                 .isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
+    }
+
+    @Test
+    void aCompletionThatIsSentAgainDoesNotCopyBesideTheFirst() throws Exception {
+        arePutsSlow = true;
+        try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            var sends = List.of(clients.submit(() -> complete(1)), clients.submit(() -> complete(1)));
+            Deadline.after(Duration.ofMinutes(1)).await(() -> puts.get() > 0);
+            Deadline.after(Duration.ofSeconds(1)).await(() -> puts.get() > 1);
+            int atOnce = puts.get();
+            arePutsSlow = false;
+
+            assertThat(atOnce).isOne();
+            for (var send : sends) {
+                assertThat(send.get()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A large upload can outlast its client's patience", with = "the client has heard nothing")
+    void aSlowCompletionLetsItsClientKnowThatItGoesOn() throws Exception {
+        arePutsSlow = true;
+        try (var client =
+                new Socket(server.address().getAddress(), server.address().getPort())) {
+            String body =
+                    "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                            .formatted(ETAG);
+            String head = "POST /box/clip?uploadId=%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n"
+                    .formatted("0".repeat(64), body.length());
+            client.getOutputStream().write((head + body).getBytes(StandardCharsets.UTF_8));
+            client.setSoTimeout(5000);
+
+            assertThatCode(client.getInputStream()::read)
+                    .as("the client has heard nothing")
+                    .doesNotThrowAnyException();
+        } finally {
+            arePutsSlow = false;
+        }
     }
 
     @ParameterizedTest
@@ -215,7 +264,6 @@ class WaitingWritesTest {
 
     private void handle(Exchange exchange) throws IOException {
         Request request = exchange.request();
-        var uploads = new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
         exchange.send(
                 switch (request.method()) {
                     case "PUT" ->
@@ -243,6 +291,8 @@ class WaitingWritesTest {
             case "endOfMultipart" -> Optional.empty();
             case "put" -> {
                 heldDuringWrite = server.heldBytes();
+                puts.incrementAndGet();
+                Deadline.after(Duration.ofMinutes(1)).await(() -> !arePutsSlow);
                 yield new WriteResult.Written(
                         1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
