@@ -384,6 +384,34 @@ static void fail_after_a_report_of_a_database(void) {
   dw_fail("bad_row", "the next row is bad");
 }
 
+static dw_bytes print_half_a_character(size_t index, void *text) {
+  CHECK(write(STDOUT_FILENO, (char *)text + index, 1) == 1);
+  return (dw_bytes){"", 0};
+}
+
+static void print_across_tasks(void) { dw_fork(2, print_half_a_character, "\xC3\xA9"); }
+
+static void take_a_folders_name(void) {
+  CHECK(mkdir("/b/made", 0777) == 0);
+  FAILS(open("/b/made", O_WRONLY | O_CREAT | O_EXCL), EEXIST);
+  put("/b/file", "stored"), put("file", "scratch");
+  FAILS(rename("/b/file", "/b/made"), EISDIR);
+  FAILS(rename("file", "/b/made"), EISDIR);
+}
+
+/* As SQLite does with `journal_mode=persist`. */
+static void reuse_a_journal(void) {
+  char header[100];
+  CHECK(read(open("/b/db", O_RDWR), header, sizeof header) == sizeof header);
+  for (int transaction = 0; transaction < 2; transaction++) {
+    CHECK(mkdir("/b/db.lock", 0777) == 0);
+    int journal = open("/b/db-journal", O_RDWR | O_CREAT);
+    CHECK(write(journal, "pages", 5) == 5 && pread(journal, header, 8, 512) == 0 && fstat(journal, &facts) == 0);
+    CHECK(close(journal) == 0 && rmdir("/b/db.lock") == 0);
+    let_another_write();
+  }
+}
+
 static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
 
 static void copy_beside_a_new_folder(void) { put("/b/out", read_stale_under("/b/folder")); }
@@ -681,7 +709,8 @@ int main(int argc, char **argv) {
                CASE(edit_what_a_task_read), CASE(edit_a_stale_read_after_a_tasks_look), CASE(edit_what_the_sdk_read),
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
-               CASE(fail_after_a_report_of_a_database), CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
+               CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

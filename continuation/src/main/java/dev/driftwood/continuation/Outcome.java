@@ -12,8 +12,9 @@ public sealed interface Outcome {
      * How one task of a {@linkplain Effect.Fork fork} succeeds.
      *
      * @param reads which versions it has read, in a form that only its parent's run understands
+     * @param stdout is not decoded, since another task may print the rest of its last character
      */
-    record Returned(ByteString result, ByteString reads, String stdout, String stderr) implements Outcome {}
+    record Returned(ByteString result, ByteString reads, ByteString stdout, String stderr) implements Outcome {}
 
     /**
      * The function's own fault: running it again with the same answers would fail again.

@@ -177,6 +177,7 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(!target.mustBeFolder(), Errno.NOT_DIRECTORY);
         Errno.require(isKey(target.name()), Errno.IS_DIRECTORY);
         if (!name.equals(target.name())) {
+            Errno.require(!isMadeFolder(target.name(), unsaved), Errno.IS_DIRECTORY);
             environment.locks.beforeRelease(name);
             move(name, unsaved, old, target.name());
         }
@@ -184,7 +185,7 @@ final class BucketFileSystem implements FileSystem {
 
     /** Moves a scratch file here. */
     void adopt(Inode scratchFile, String key) {
-        Errno.require(isKey(key), Errno.IS_DIRECTORY);
+        Errno.require(isKey(key) && !isMadeFolder(key, null), Errno.IS_DIRECTORY);
         environment.writeBehind.beforeEffect(null);
         pinFilesAt(key);
         environment.inodes.requireRoomInStore(scratchFile.draftBytes());
@@ -283,6 +284,7 @@ final class BucketFileSystem implements FileSystem {
     private @Nullable Inode lookUpAndOpen(String key, OpenMode mode) {
         if (mode.exclusive()) {
             Errno.require(environment.lookUps.stat(key, null).ifPermitted() == null, Errno.EXISTS);
+            Errno.require(!isMadeFolder(key, null), Errno.EXISTS);
             Inode created = create(key, Change.CREATED, mode);
             environment.locks.take(key);
             return created;
@@ -339,6 +341,12 @@ final class BucketFileSystem implements FileSystem {
             return name.isEmpty() || environment.lookUps.isBucket(name);
         }
         return isKnownFolder(name) || environment.lookUps.isFolder(name);
+    }
+
+    /** Whether it is a folder, as far as that shows without a listing. */
+    private boolean isMadeFolder(String name, @Nullable Inode concerned) {
+        return isKnownFolder(name)
+                || environment.lookUps.stat(name + "/", concerned).ifPermitted() != null;
     }
 
     /** Without asking the store. */

@@ -220,7 +220,7 @@ public final class Environment {
     }
 
     Outcome.Returned returning(ByteString result) {
-        return new Outcome.Returned(result, reads.forTheParent(), stdout.text(), stderr.text());
+        return new Outcome.Returned(result, reads.forTheParent(), stdout.copy(), stderr.text());
     }
 
     private Outcome outcome() {

@@ -64,7 +64,7 @@ final class ForkCalls {
                     throw tooLarge("its tasks return", Effect.Fork.MAX_BYTES_OF_ALL_RESULTS);
                 }
                 environment.reads.addThoseOfATask(reads);
-                environment.print(bytesOf(stdout));
+                environment.print(MemorySegment.ofArray(stdout.toByteArray()));
                 environment.joined.write(environment.joined.size(), MemorySegment.ofArray(result.toByteArray()));
                 yield result.size();
             }

@@ -84,6 +84,10 @@ final class Locks {
             environment.reservation.takeOnHeap(HEAP_BYTES_OF_A_LOCK);
         }
         environment.reads.noteLockTaken(FileStatus.numberOf(key));
+        if (isOfDatabase(key)) {
+            // A journal that stays is written over unread, and owes nothing to what an earlier transaction saw of it.
+            environment.reads.forget(key.substring(0, key.length() - Effect.Write.LOCK_SUFFIX.length()) + "-journal");
+        }
         environment.staleReads.noteLockTaken(key);
         environment.descriptors.noteLockTaken();
         environment.inodes.stored().forEach(inode -> inode.noteLockTaken(environment.descriptors.mayWrite(inode)));

@@ -23,6 +23,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +116,24 @@ class ConcurrentFilesTest {
         assertThat(besideAnotherWriter("edit_own_writes_however_they_were_read"))
                 .isInstanceOf(Outcome.Succeeded.class);
         assertThat(textOf("b/data")).isEqualTo("new");
+    }
+
+    @Test
+    void aDatabasesJournalMayBeWrittenOverUnreadInEachTransaction() {
+        objects.put("b/db", ("SQLite format 3\0" + " ".repeat(4080)).getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("reuse_a_journal", effect -> effect.key().equals("b/turn"), "b/db-journal"))
+                .isInstanceOf(Outcome.Succeeded.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A file and a folder can get one name", with = "both took the lock")
+    void aFileIsNotCreatedExclusivelyJustAfterAnotherHasMadeAFolderOfItsName() {
+        objects.put("counters/n", "0".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("lock_by_file", Effect.Write.class::isInstance, "counters/lock/"))
+                .withFailMessage("both took the lock")
+                .isInstanceOf(Failed.class);
     }
 
     @Test
@@ -357,11 +376,15 @@ class ConcurrentFilesTest {
     }
 
     private Outcome besideAnotherWriter(String name) {
+        return besideAnotherWriter(name, effect -> effect.key().equals("b/turn"), "b/data");
+    }
+
+    private Outcome besideAnotherWriter(String name, Predicate<Effect> comesBefore, String key) {
         return LocalRunner.onGuestThread(() -> {
             Step step = start(FILES, name);
             while (step instanceof Step.Yielded(var effect, var rest)) {
-                if (effect.key().equals("b/turn")) {
-                    objects.put("b/data", "another".getBytes(UTF_8));
+                if (comesBefore.test(effect)) {
+                    objects.put(key, "another".getBytes(UTF_8));
                 }
                 Step.Yielded moved = effect instanceof Effect.Refetch ? (Step.Yielded) step : move(FILES, rest);
                 step = moved.rest().resume(answer(moved));

@@ -137,6 +137,19 @@ class FilesTest {
     }
 
     @Test
+    void aCharacterThatTwoTasksPrintBetweenThemIsWhole() {
+        assertThat(Runs.stdout(run("print_across_tasks"))).isEqualTo("é");
+    }
+
+    @Test
+    void neitherAnExclusiveFileNorARenamedOneTakesTheNameOfAFolderThatWasMade() {
+        Result result = run("take_a_folders_name");
+
+        assertThat(Runs.stdout(result)).isEmpty();
+        assertThat(writtenKeys(result)).containsExactly("b/made/", "b/file");
+    }
+
+    @Test
     void tasksSeeTheirParentsFilesAndMayWriteOnlyToTheirOwnCopyOfTheScratchFolder() {
         Result result = run("fork_after_closing");
 

@@ -50,7 +50,7 @@ record ScriptedFunction(String id, List<String> keys, long state, int effectsLef
         if (effectsLeft == IN_A_TASK) {
             String line = "opened " + effect.key() + " " + ((Answer.Found) answer).version() + "\n";
             return new Step.Finished(
-                    new Outcome.Returned(ByteString.copyFromUtf8(line), ByteString.EMPTY, "", ""),
+                    new Outcome.Returned(ByteString.copyFromUtf8(line), ByteString.EMPTY, ByteString.EMPTY, ""),
                     usageAfter(id, line));
         }
         if (answer instanceof Answer.Joined(var tasks)) {

@@ -1,0 +1,21 @@
+# Text that tasks printed was garbled
+
+## How it showed
+
+A tester of calls had four tasks print a quarter each of a text in UTF-8. The call succeeded, with U+FFFD wherever a character straddled two tasks.
+
+## Cause
+
+Each task's output was decoded by itself.
+
+## Fix
+
+It travels as bytes, and is decoded once, with the parent's.
+
+## Test
+
+`FilesTest.aCharacterThatTwoTasksPrintBetweenThemIsWhole` failed without the fix.
+
+## Cost
+
+The format of a task's ending has changed. What tasks log is still decoded task by task.

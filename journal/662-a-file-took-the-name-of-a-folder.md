@@ -1,0 +1,23 @@
+# A file took the name of a folder (mostly mended)
+
+## How it showed
+
+A tester of calls made a folder, and then created a file of that name with `O_EXCL`. Both succeeded. So did renaming a file onto it.
+
+## Cause
+
+The folder is the object `NAME/`, and both calls looked only at `NAME`.
+
+## Fix
+
+They look the folder's object up too, and fail with `EEXIST` and `EISDIR`.
+
+**Still open:** a folder that is made between that look-up and the file's creation, since the two objects are in different shards. Looking again afterwards would cost every lock a further look-up, and fail both programs. Nor is a folder seen that nobody made, which would take a listing.
+
+## Test
+
+`FilesTest.neitherAnExclusiveFileNorARenamedOneTakesTheNameOfAFolderThatWasMade` failed without the fix. `ConcurrentFilesTest.aFileIsNotCreatedExclusivelyJustAfterAnotherHasMadeAFolderOfItsName` is expected to fail.
+
+## Cost
+
+One more look-up for each such call, which needs one more shard to be up.
