@@ -130,10 +130,13 @@ public final class Transport implements AutoCloseable {
         return callAlong(route, rpc, request, patience, deadline);
     }
 
-    /** Calls whoever listens at the address. This is for finding the cluster, before ids are known. */
+    /**
+     * Calls whoever listens at the address, so the caller must check who has answered. If nobody has lately, and the member
+     * that is listed there has dialled from elsewhere, it calls that member: the directory may need it to learn of the move.
+     */
     public <Q extends MessageLite, R extends MessageLite> R call(
             Address address, Rpc<Q, R> rpc, Q request, Deadline deadline) throws CallFailed {
-        return callAlong(new Route(address, null), rpc, Parcel.of(request), deadline, deadline)
+        return callAlong(routeTo(address), rpc, Parcel.of(request), deadline, deadline)
                 .message();
     }
 
@@ -243,6 +246,20 @@ public final class Transport implements AutoCloseable {
                 .map(Acquaintance::address)
                 .or(() -> listed)
                 .map(address -> new Route(address, node));
+    }
+
+    private Route routeTo(Address listed) {
+        var direct = new Route(listed, null);
+        Peer peer = peers.get(direct);
+        if (peer == null || !peer.isSuspect()) {
+            return direct;
+        }
+        return acquaintances.asMap().keySet().stream()
+                .filter(node -> directory.addressOf(node).filter(listed::equals).isPresent())
+                .flatMap(node -> routeTo(node).stream())
+                .filter(route -> !route.address().equals(listed))
+                .findAny()
+                .orElse(direct);
     }
 
     private void meet(Handshake.Party party) {

@@ -102,6 +102,12 @@ final class TestCluster implements AutoCloseable {
         return nodes.getLast();
     }
 
+    /** Starts a stopped node at another address, which the others' map lacks until the next one. */
+    Node startElsewhere(Node node) throws IOException {
+        node.address = new Address(subnet + ++started, 0);
+        return node.start();
+    }
+
     /** Stops a node for good, and takes it out of the map. Later nodes' numbers fall by one. */
     void forget(Node node) {
         node.stop();
