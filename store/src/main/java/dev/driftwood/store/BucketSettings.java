@@ -17,11 +17,6 @@ public record BucketSettings(Catalog catalog) {
         return valueIn(catalog.get(BucketEntries.BUCKETS, bucket, deadline), name);
     }
 
-    /** Like {@link #get}, but a node that cannot read the catalog answers with what it has seen. */
-    public Optional<ByteString> getOrLastKnown(String bucket, String name, Deadline deadline) {
-        return valueIn(catalog.getOrLastKnown(BucketEntries.BUCKETS, bucket, deadline), name);
-    }
-
     /** It may be of any age, and never blocks. */
     public Optional<ByteString> lastKnown(String bucket, String name) {
         return valueIn(catalog.lastKnown().get(BucketEntries.BUCKETS, bucket), name);

@@ -21,11 +21,10 @@ record BucketSetting<T extends MessageLite>(Storage storage, String name, Parser
                 .map(this::parse);
     }
 
-    Optional<T> getOrLastKnown(String bucket) {
-        return (isLeased()
-                        ? settings().lastKnown(bucket, name)
-                        : settings().getOrLastKnown(bucket, name, Api.deadline()))
-                .map(this::parse);
+    /** Like {@link #get}, but a node that does not get a lease soon finds nothing, and does not fail. */
+    Optional<T> getIfLeased(String bucket) {
+        storage.store().catalog().renewIfQuick(Api.deadline());
+        return isLeased() ? settings().lastKnown(bucket, name).map(this::parse) : Optional.empty();
     }
 
     boolean mayBeSet(String bucket) {

@@ -6,7 +6,6 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.wire.CorsConfiguration;
 import dev.driftwood.gateway.wire.CorsRule;
-import dev.driftwood.store.object.StoreException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +35,7 @@ public final class CorsRules {
             throw ErrorCode.INVALID_REQUEST.because("A preflight needs " + ORIGIN + " and " + REQUEST_METHOD + ".");
         }
         // This may wait, so it comes before the list of headers, which can take many times as much as its text.
-        Optional<CorsConfiguration> configuration = setting.getOrLastKnown(bucket);
+        Optional<CorsConfiguration> configuration = setting.get(bucket);
         List<String> headers = Stream.of(
                         request.header(REQUEST_HEADERS).orElse("").split(","))
                 .map(name -> name.strip().toLowerCase(Locale.ROOT))
@@ -55,13 +54,9 @@ public final class CorsRules {
 
     /** Lets the page that sent a request read its response, which may be an error. */
     public Response share(Response response, String bucket, String method, Optional<String> origin) {
-        try {
-            origin.ifPresent(page -> setting.getOrLastKnown(bucket)
-                    .flatMap(rules -> ruleFor(rules, page, method, List.of()))
-                    .ifPresent(rule -> allow(response, rule, page)));
-        } catch (StoreException _) {
-            // This node has never seen the bucket, and cannot ask. The response is right without the headers too.
-        }
+        origin.ifPresent(page -> setting.getIfLeased(bucket)
+                .flatMap(rules -> ruleFor(rules, page, method, List.of()))
+                .ifPresent(rule -> allow(response, rule, page)));
         // A cache must not answer a script with what it fetched for an <img> tag, which sends no origin.
         return origin.isPresent() || setting.mayBeSet(bucket)
                 ? response.with(

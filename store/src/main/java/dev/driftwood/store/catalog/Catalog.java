@@ -90,12 +90,17 @@ public final class Catalog {
         if (lastKnown().get(section, name).isEmpty()) {
             return latest(deadline).get(section, name);
         }
+        renewIfQuick(deadline);
+        return lastKnown().get(section, name);
+    }
+
+    /** Waits briefly for a lease, unless this node holds one or has just failed to get one. */
+    public void renewIfQuick(Deadline deadline) {
         if (lease.isFailing()) {
             lease.renewInBackground();
         } else if (!lease.isHeld()) {
             var _ = lease.renew(deadline.atMost(PATIENCE_BEFORE_LAST_KNOWN));
         }
-        return lastKnown().get(section, name);
     }
 
     /** The catalog as it was at most a lease ago, if this node holds one. It never blocks. */
