@@ -75,7 +75,7 @@ public final class Gateway implements AutoCloseable {
     public Gateway(Settings settings, Services node, MeterRegistry meters) throws IOException {
         InstantSource clock = InstantSource.system();
         long quarter = settings.bodyBytes() / 4;
-        var keys = new Keys(node.store().catalog());
+        var keys = new Keys(node.store().catalog(), settings.credentials());
         var authenticator =
                 new Authenticator(settings.credentials(), keys::permissionsOf, settings.urlLifetime(), clock);
         RequestAdmission objects =

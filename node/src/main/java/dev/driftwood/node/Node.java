@@ -74,7 +74,7 @@ final class Node implements AutoCloseable {
         var admission = new AdmissionController(config.functions().cores(), transport.lag()::recent, System::nanoTime);
         var cluster = new InvocationService.Cluster(transport, maps, liveness, groups, store, admission);
         functions = own(new InvocationService(config.functions(), cluster, meters));
-        var keys = new Keys(store.catalog());
+        var keys = new Keys(store.catalog(), config.gateway().credentials());
         var triggers = own(new TriggerService(
                 cluster,
                 functions,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.RequestFailure;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -36,9 +37,13 @@ public record Credentials(String token, String accessKey, String secretKey) {
         return derive("DW" + HexFormat.of().withUpperCase().formatHex(random));
     }
 
+    /** Tells one secret key from another, and gives away no more about it than a signature does. */
+    public long fingerprint() {
+        return ByteBuffer.wrap(mac("fingerprint")).getLong();
+    }
+
     Credentials derive(String otherAccessKey) {
-        byte[] mac = Hashes.hmac("HmacSHA256", secretKey.getBytes(UTF_8), ("key " + otherAccessKey).getBytes(UTF_8));
-        String secret = HexFormat.of().formatHex(mac, 0, SECRET_BYTES);
+        String secret = HexFormat.of().formatHex(mac("key " + otherAccessKey), 0, SECRET_BYTES);
         return new Credentials(otherAccessKey + "." + secret, otherAccessKey, secret);
     }
 
@@ -51,6 +56,10 @@ public record Credentials(String token, String accessKey, String secretKey) {
             return derive(offeredAccessKey);
         }
         throw ErrorCode.INVALID_ACCESS_KEY_ID.because("This cluster has no such access key.");
+    }
+
+    private byte[] mac(String text) {
+        return Hashes.hmac("HmacSHA256", secretKey.getBytes(UTF_8), text.getBytes(UTF_8));
     }
 
     @Override
