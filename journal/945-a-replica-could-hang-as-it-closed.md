@@ -12,7 +12,7 @@ It is woken whenever a segment is read from the disk or a new one is begun, and 
 
 ## Fix
 
-`Applier.close` ends that thread. Ratis calls it before it takes the lock, also when it closes by itself.
+`Applier.close` ends that thread. Ratis calls it before it takes the lock, also when it closes by itself. For a log that closes alone, and for another hang, see [632](632-two-more-hangs-of-a-closing-replica.md).
 
 ## Test
 

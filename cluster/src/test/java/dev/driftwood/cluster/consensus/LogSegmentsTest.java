@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +12,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +20,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -123,10 +126,57 @@ class LogSegmentsTest {
         assertThat(first.shardFolder().resolve("damaged")).doesNotExist();
     }
 
-    /** The log's lock is fair, so the closing gets it first, with the thread that trims the cache in line behind it. */
     @Test
     void aReplicaClosesWhileItsLogsCacheIsAboutToBeTrimmed() throws Exception {
         Node follower = others.getFirst();
+
+        assertClosesAheadOfTheTrimmer(follower, follower::stop);
+    }
+
+    /** These are the steps that Ratis takes when a leader's append fails. */
+    @Test
+    void aLogThatHasRunOutOfRoomClosesWhileItsCacheIsAboutToBeTrimmed() throws Exception {
+        Node follower = others.getFirst();
+        RaftServer.Division server = Gates.serverOf(follower.replica().orElseThrow());
+
+        assertClosesAheadOfTheTrimmer(follower, () -> {
+            server.getStateMachine().event().notifyLogFailed(new IOException("No space left on device"), null);
+            assertThatCode(server.getRaftLog()::close).doesNotThrowAnyException();
+        });
+    }
+
+    /** The log is closed as it is after a failed append, so the next entry cannot be read. */
+    @Test
+    void aReplicaClosesThoughItsLogFailsBeforeAllThatIsCommittedIsApplied() throws Exception {
+        Node follower = others.getFirst();
+        Replica replica = follower.replica().orElseThrow();
+        RaftLog log = Gates.serverOf(replica).getRaftLog();
+        Thread closing = Thread.ofPlatform().unstarted(follower::stop);
+
+        Gates.whileStalled(replica, () -> {
+            first.append("being applied");
+            first.append("unreadable");
+            long committed = Gates.applied(first.replica().orElseThrow()).getIndex();
+            await().atMost(TestCluster.PATIENCE).until(() -> log.getLastCommittedIndex() >= committed);
+            closing.start();
+            await().atMost(TestCluster.PATIENCE).until(LogSegmentsTest::isAnyThreadWaitingForAnApplier);
+            log.close();
+            return true;
+        });
+
+        assertThat(closing.join(TestCluster.PATIENCE.dividedBy(2)))
+                .as("it has closed")
+                .isTrue();
+    }
+
+    private static boolean isAnyThreadWaitingForAnApplier() {
+        return Thread.getAllStackTraces().values().stream()
+                .map(Arrays::toString)
+                .anyMatch(stack -> stack.contains("stopAndJoin") && stack.contains("Thread.join"));
+    }
+
+    /** The log's lock is fair, so the closing gets it first, with the thread that trims the cache in line behind it. */
+    private void assertClosesAheadOfTheTrimmer(Node follower, Runnable close) throws Exception {
         cluster.runUntil(() -> follower.localItems().contains("saved"));
         Gates.shut(follower.replica().orElseThrow());
         RaftLog log = Gates.serverOf(follower.replica().orElseThrow()).getRaftLog();
@@ -136,7 +186,7 @@ class LogSegmentsTest {
         var daemon = (AtomicReference<?>) field(AwaitToRun.class, "daemon").get(eviction);
         var trimmer = (Thread) Objects.requireNonNull(daemon.get());
         Object cache = field(SegmentedRaftLog.class, "cache").get(log);
-        Thread closing = Thread.ofPlatform().unstarted(follower::stop);
+        Thread closing = Thread.ofPlatform().unstarted(close);
 
         lock.readLock().lock();
         try {

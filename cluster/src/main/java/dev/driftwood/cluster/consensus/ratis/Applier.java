@@ -17,12 +17,14 @@ import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.identity.NodeId;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -46,6 +48,9 @@ final class Applier extends BaseStateMachine {
 
     private static final Duration QUIET_AFTER = Duration.ofSeconds(3);
     private static final Field CACHE_EVICTION = Internals.field(SegmentedRaftLog.class, "cacheEviction");
+    private static final Class<?> UPDATER = Internals.inner("StateMachineUpdater");
+    private static final Field STOP_INDEX = Internals.field(UPDATER, "stopIndex");
+    private static final Method WAKE = Internals.method(UPDATER, "notifyUpdater");
 
     private final ReplicaHost host;
     private final State state;
@@ -149,6 +154,17 @@ final class Applier extends BaseStateMachine {
         soleVoter.cancel(false);
     }
 
+    /**
+     * Has Ratis apply nothing after the present entry. A closing would otherwise wait for all that is committed, and for
+     * ever if the log could not be read meanwhile. The rest is applied when the replica is next opened.
+     */
+    @SuppressWarnings("unchecked")
+    static void stopApplying(RaftServer.Division division) {
+        Object updater = Internals.applyingThreadOf(division);
+        ((AtomicReference<Long>) Internals.read(STOP_INDEX, updater)).set(Long.MIN_VALUE);
+        Internals.call(WAKE, updater);
+    }
+
     boolean awaitApplied(long index, Deadline deadline) {
         return Alarms.awaitUntil(() -> state.applied().getIndex() >= index, () -> nextEntry, deadline);
     }
@@ -239,6 +255,8 @@ final class Applier extends BaseStateMachine {
         } else if (!closing && !logIsOutOfRoom) {
             throw Fatal.stop("cannot write the log of " + state.context().group(), cause);
         }
+        // A leader's log now closes itself, and says nothing to its state machine.
+        close();
     }
 
     /** Every leader repeats the configuration when it is elected, and a change passes through a joint one. */

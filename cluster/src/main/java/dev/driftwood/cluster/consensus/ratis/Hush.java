@@ -54,8 +54,7 @@ final class Hush {
      * before the wait. Given a signal that is remembered, it can sleep.
      */
     static void stopPollingForCommits(RaftServer.Division division) {
-        Object state = call(method(SERVER, "getState"), division);
-        Object updater = call(method(state.getClass(), "getStateMachineUpdater"), state);
+        Object updater = Internals.applyingThreadOf(division);
         write(field(updater.getClass(), "awaitForSignal"), updater, new RememberedSignal(updater));
     }
 

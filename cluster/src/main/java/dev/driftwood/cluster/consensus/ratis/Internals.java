@@ -2,10 +2,17 @@ package dev.driftwood.cluster.consensus.ratis;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import org.apache.ratis.server.RaftServer;
 
 /** Reaches what Ratis 3.3.0 keeps private. Before a new version of Ratis is used, check every caller against it. */
 final class Internals {
     private Internals() {}
+
+    /** Its {@code StateMachineUpdater}. */
+    static Object applyingThreadOf(RaftServer.Division division) {
+        Object state = call(method(inner("RaftServerImpl"), "getState"), division);
+        return call(method(state.getClass(), "getStateMachineUpdater"), state);
+    }
 
     static Class<?> inner(String name) {
         try {

@@ -303,6 +303,7 @@ public final class Raft implements AutoCloseable {
     public void close() throws IOException {
         inbound.shutIf(() -> true);
         applier.expectClosing();
+        Applier.stopApplying(division);
         division.close();
         // If Ratis had begun to close by itself, that returned at once.
         Deadline deadline = Deadline.after(CLOSING_TIMEOUT);
