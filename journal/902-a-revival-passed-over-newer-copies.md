@@ -28,9 +28,11 @@ With the fix, five real nodes were restored from staggered backups. All waited u
 ## Cost
 
 One more call to each storage node. Such a revival now waits for a node that is down until it is lost or named, and for one that waits for its witnesses until it is trusted or stopped.
-A newcomer may lack object files, which then have to come from the retired holders' disks. That was not staged.
+A newcomer may lack object files, which then have to come from the retired holders' disks. They do, since a node that has left a shard [offers its files](380-a-returning-voter-did-not-wait-to-be-asked.md).
+Five real nodes all retired, and two lost every object file. Three of 40 objects then had their only files on a node that was no longer a holder. With `store.keep_replaced` at 30 s, they could be read 24 s after the revival, and the others sooner.
 
 While the map's group is down, a named node that is silent is taken for gone, as the operator has said. Its copy is passed over, even if it has just revived that group and told nobody. So keep the named nodes running.
+That is what naming it means, and no bug: it cannot be told from a machine that has been destroyed, and waiting for one of those would rule out the revival.
 
 A later reader revived a cluster from retired copies four times on real nodes, and each kept its newest values. Twice a restored node still [waited for its witnesses](158-what-cannot-be-told-apart.md) after that,
-though they had been named as gone, probably because only the nodes that revive a group are told. Its log advises `trust`. That was not mended.
+though they had been named as gone, probably because only the nodes that revive a group are told. Its log advised `trust`. [Entry 630](630-a-node-waited-for-witnesses-that-were-given-up.md) mends that.

@@ -10,6 +10,7 @@ import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
+import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.BarrierRequest;
 import dev.driftwood.cluster.identity.NodeId;
@@ -160,6 +161,53 @@ class RevivalTest {
 
             cluster.settle();
             assertThat(former.items()).containsOnly("kept");
+        }
+    }
+
+    /** The shard has kept its majority, but each of its two survivors has lost two of its three witnesses. */
+    @Test
+    void aNodeThatRevivesNothingStopsWaitingForWitnessesThatAreGone() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node heir = cluster.node(0);
+            Node other = cluster.node(1);
+            cluster.foundAnotherShard(heir, cluster.node(2), cluster.node(3));
+            cluster.foundAnotherShard(heir, other, cluster.node(3));
+            cluster.runUntil(
+                    () -> heir.witnesses().size() == 3 && other.witnesses().size() == 3);
+            cluster.settle();
+            heir.save("kept");
+            cluster.node(2).stop();
+            cluster.node(3).stop();
+            cluster.runUntil(() ->
+                    heir.groups().isWaitingForWitnesses() && other.groups().isWaitingForWitnesses());
+
+            revive(heir, "n2", "n3");
+
+            cluster.runUntil(() -> !other.groups().isWaitingForWitnesses());
+            heir.save("later");
+        }
+    }
+
+    /** The two that were given up were only cut off. They have had more elections, and have replaced the survivor. */
+    @Test
+    void aRevivedReplicaIsNotDeletedAtTheWordOfThoseThatItHasOutlived() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(0);
+            survivor.save("kept");
+            Applied before = Gates.applied(replicaOf(survivor));
+            cluster.node(1).stop();
+            cluster.node(2).stop();
+            assertThat(revive(survivor, "n1", "n2")).containsExactly(TestCluster.SHARD);
+            survivor.save("later");
+            Applied theirs = before.toBuilder()
+                    .setTerm(replicaOf(survivor).term() + 1)
+                    .setIndex(before.getIndex() + 1)
+                    .build();
+
+            Gates.remove(survivor.groups(), replicaOf(survivor), theirs);
+
+            assertThat(survivor.localItems()).contains("kept", "later");
         }
     }
 

@@ -286,13 +286,15 @@ public final class Replicas implements AutoCloseable {
 
     /**
      * Deletes a replica that {@code proof}, a committed state of its group, does not name. A log that goes beyond the
-     * proof is kept, since the member may have been asked back.
+     * proof is kept, since the member may have been asked back, or have revived the group.
      */
     synchronized void remove(LocalReplica replica, Applied proof) throws IOException {
         var proven = new LogPosition(proof.getTerm(), proof.getIndex());
         if (isCurrent(replica)
                 && replica.raft()
-                        .shutOutPeersIf(() -> !proven.isBefore(replica.raft().end()))) {
+                        .shutOutPeersIf(() -> LogPosition.BY_AGE.compare(
+                                        proven, replica.raft().end())
+                                >= 0)) {
             log.info("Deleting the replica of {}, which has moved away", replica.group());
             Progress last = replica.folder().predecessor().endIsUnknown()
                     ? replica.raft().progress()

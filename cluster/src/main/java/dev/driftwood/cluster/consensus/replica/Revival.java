@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
@@ -19,6 +20,7 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -55,12 +57,14 @@ import java.util.stream.Stream;
 public record Revival(ReplicaHost host, Replicas replicas) {
     private static final Rpc<Revive, Revived> RPC =
             Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
+    private static final Rpc<Revive, Empty> GONE = Rpc.of("group.gone", Lane.CONTROL, Revive.parser(), Empty.parser());
     private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration SEARCH_INTERVAL = Duration.ofMillis(500);
 
     public void serve() {
         host.transport().serve(RPC, (request, caller) -> reviveHere(request, caller.deadline()));
+        host.transport().serve(GONE, (request, _) -> giveUpIfWaiting(request));
         retiredCopies().serve();
     }
 
@@ -74,6 +78,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         Revive request = Revive.newBuilder()
                 .addAllGone(gone.stream().map(NodeId::toString).toList())
                 .build();
+        announce(request, gone, map, deadline.atMost(ROLL_CALL_TIMEOUT));
         Map<NodeId, Revived> answers = Poll.<NodeId, Revived>of(
                         survivors, node -> host.transport().call(node, RPC, request, deadline))
                 .await(_ -> false, deadline);
@@ -87,6 +92,28 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                 .sorted()
                 .map(GroupId::of)
                 .toList();
+    }
+
+    /** A node that revives nothing may have had those that are gone as its witnesses, and only an operator can excuse them. */
+    private void announce(Revive request, Set<NodeId> gone, ClusterMap map, Deadline deadline) {
+        List<NodeId> left = map.members().stream()
+                .filter(member -> member.role() == Role.STORAGE && !gone.contains(member.id()))
+                .map(Member::id)
+                .toList();
+        var _ = Poll.<NodeId, Empty>of(left, node -> host.transport().call(node, GONE, request, deadline))
+                .await(_ -> false, deadline);
+    }
+
+    /** One that has enough witnesses goes on counting on all of them, in case the operator is wrong. */
+    private Empty giveUpIfWaiting(Revive request) {
+        if (host.witnesses().waitingFor().isPresent()) {
+            host.witnesses().giveUpOn(goneIn(request));
+        }
+        return Empty.getDefaultInstance();
+    }
+
+    private static Set<NodeId> goneIn(Revive request) {
+        return request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
     }
 
     /** It takes several rounds if nodes must join first, or if a revived shard tells the map of another. */
@@ -156,7 +183,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     }
 
     private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
-        Set<NodeId> gone = request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
+        Set<NodeId> gone = goneIn(request);
         host.witnesses().giveUpOn(gone);
         BooleanSupplier isReady =
                 () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();

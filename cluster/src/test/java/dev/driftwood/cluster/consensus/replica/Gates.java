@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.RatisGroups;
 import dev.driftwood.cluster.consensus.Replica;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
@@ -59,6 +60,14 @@ public final class Gates {
 
     public static void discard(GroupId group, Path folder, LogPosition end) throws IOException {
         new ReplicaFolder(group, folder).discard(end);
+    }
+
+    /** As its node does once the group has answered with a state that does not name it. */
+    public static void remove(RatisGroups node, Replica replica, Applied proof)
+            throws ReflectiveOperationException, IOException {
+        Field replicas = RatisGroups.class.getDeclaredField("replicas");
+        replicas.setAccessible(true);
+        ((Replicas) replicas.get(node)).remove((LocalReplica) replica, proof);
     }
 
     public static boolean handOver(Replica leader, NodeId successor) {
