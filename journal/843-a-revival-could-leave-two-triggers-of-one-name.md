@@ -13,7 +13,7 @@ Segments are merged one by one. While the name decided the segment, the new entr
 
 Of the entries with one name only the latest counts, by era and then by time. Replacing or deleting the trigger removes the others.
 
-A lost entry that no other node has seen can still turn up after its name has been made again and deleted. Unless the mirrors lost it too, its request never succeeded, so this is one with an unknown outcome taking effect late.
+A lost entry that no other node had seen could still turn up after its name had been made again and deleted. [Entry 633](633-what-a-revival-had-lost-came-back-after-its-removal.md) mends that.
 
 ## Test
 

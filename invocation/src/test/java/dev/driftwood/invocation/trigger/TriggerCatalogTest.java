@@ -87,6 +87,16 @@ class TriggerCatalogTest {
         assertThat(triggers.list()).isEmpty();
     }
 
+    @Test
+    void norIfItIsDeletedThroughANodeThatHasNeverSeenTheLostOne() {
+        loseAndMakeAgain("lost");
+
+        assertThat(new TriggerCatalog(groups.onANewNode()).delete("lost", _ -> true))
+                .isTrue();
+
+        assertThat(triggers.list()).isEmpty();
+    }
+
     private void loseAndMakeAgain(String name) {
         // So that it does not get the same slot twice.
         put("other", "key", "{}");

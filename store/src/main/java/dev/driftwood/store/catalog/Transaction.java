@@ -98,13 +98,27 @@ public final class Transaction {
         return revision;
     }
 
-    /** Returns whether there was such an entry. */
+    /** Returns whether there was such an entry. One that a revival has lost, and that a node remembers, goes too. */
     public <T extends MessageLite> boolean remove(Section<T> section, String name) {
         boolean exists = get(section, name).isPresent();
-        if (exists) {
+        if (exists || predatesRevival(base.segment(Segment.numberFor(section.keyOf(name))))) {
             edit(section.keyOf(name)).removeEntries(section.keyOf(name));
         }
         return exists;
+    }
+
+    /**
+     * A node may remember a state of a segment that a revival has lost, and would bring it back unless the segment has been written
+     * since. This writes some of those that have not, and returns false if none is left. Write nothing else if it returns true.
+     */
+    public boolean rewriteSegmentsFromBeforeRevival() {
+        List<Integer> old = IntStream.range(0, Segment.COUNT)
+                .filter(number -> predatesRevival(base.segment(number)))
+                .limit(MAX_SEGMENTS_WRITTEN)
+                .boxed()
+                .toList();
+        old.forEach(this::edit);
+        return !old.isEmpty();
     }
 
     /** Has the segment remember, after the entry has gone, that this name was deleted since the last revival. An older note makes room. */
@@ -152,7 +166,10 @@ public final class Transaction {
     }
 
     private CatalogEntries.Builder edit(String key) {
-        int number = Segment.numberFor(key);
+        return edit(Segment.numberFor(key));
+    }
+
+    private CatalogEntries.Builder edit(int number) {
         dependOn(number);
         if (!written.containsKey(number) && written.size() == MAX_SEGMENTS_WRITTEN) {
             throw new IllegalStateException("a transaction may write " + MAX_SEGMENTS_WRITTEN + " entries");
@@ -162,7 +179,11 @@ public final class Transaction {
 
     private CatalogEntries.Builder successorOf(Segment segment) {
         CatalogEntries.Builder next = segment.entries().toBuilder();
-        return segment.revision() < leastNewRevision ? next.addEraEnds(segment.revision()) : next;
+        return predatesRevival(segment) ? next.addEraEnds(segment.revision()) : next;
+    }
+
+    private boolean predatesRevival(Segment segment) {
+        return segment.revision() < leastNewRevision;
     }
 
     private void dependOn(int number) {

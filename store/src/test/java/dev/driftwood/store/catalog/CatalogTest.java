@@ -319,6 +319,18 @@ class CatalogTest {
         assertThat(new Node().get("count", patiently())).hasValue(3L);
     }
 
+    @Test
+    void anEntryThatEveryGroupHasLostIsRemovedFromANodeThatRemembersIt() {
+        Node remembers = new Node().reaching(withPrimary(List.of()));
+        assertThatThrownBy(() -> remembers.put("revoked", 1)).isInstanceOf(StoreException.OutcomeUnknown.class);
+        remembers.reaching(Quorums.ALL);
+        revivePrimaryFrom(new MemoryTable());
+
+        new Node().catalog.remove(NUMBERS, "revoked", patiently());
+
+        assertThat(remembers.get("revoked", patiently())).isEmpty();
+    }
+
     private MemoryTable primarysTable() {
         synchronized (tables) {
             return tables.getOrDefault(Quorums.PRIMARY, new MemoryTable()).copy();
