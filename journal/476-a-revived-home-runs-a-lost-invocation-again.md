@@ -11,7 +11,7 @@ The id's only record was on the two lost disks.
 
 ## Fix
 
-One was built, and failed. It is impossible for the home alone. In one history the id was accepted by the two lost replicas, wrote to a shard W, and ended. In the other it was never
+Two were built, and neither ends it. It is impossible for the home alone. In one history the id was accepted by the two lost replicas, wrote to a shard W, and ended. In the other it was never
 sent, and W got the same write from a client. The survivor is the same in both. The resend must run in the second, and must not in the first. So either W or the client has to make the two differ.
 
 **W remembers the id.** Commit 08e66c23 built this, in 57 lines, and f7595f19 removed it. Each numbered write carried a digest of its id and its home's era. W kept those for a day, and refused a write of the same id
@@ -29,18 +29,33 @@ which tells the client to send the work again under a new id.
 It also cost two rows, of 34 bytes in all, for each invocation in each shard that it wrote to. They last a day, in clusters that are never revived too. And W refused an id that was rightly used again, as a trigger's is when
 a revival gives out its serial anew.
 
+**Ask every shard.** This was built next, in 325 lines, and was not merged. W kept each id that wrote there for a day. A revived home's leader had every shard refuse the sequence numbers that it might have lost, and list
+their ids. Until all had answered it took no new id, and afterwards it refused those ids with 409, which says nothing of other sends. The same four nodes, with two more cases:
+
+| The invocation | With it |
+|---|---|
+| Each of the three above | Refused, and written once |
+| A new id | Ran |
+| Its acceptance had reached the survivor, and its intent had not. It appends to one key, or to another if the first exists | **Both keys.** It had succeeded with the first, and now succeeded with the second. Nobody need resend it, since its home does |
+| It wrote only in its home, and the client had its answer | **It ran again, and the id got a second answer** |
+
+The third row needs more again: the home would have to run nothing that is unfinished until every shard has said which steps it has seen, and then end it with an outcome that no state of the API describes.
+A trigger's invocation was left out too, since the home sends it by itself and its ids are rightly used again.
+
+**No fix is possible for the last row.** All that the invocation changed was on the two lost disks. So every disk that is left is the same as if the id had never been sent, and its resend is the same as a first send.
+A home that runs new ids runs this one. It is also the usual case, since the gateway and the clients route an id to its output. The first write is then gone, so the store has it only once.
+
+Nor can the other rows be had without a second outage. While any shard W is silent, a new id cannot be told from a lost one that wrote only in W. So one more shard that is down, or has lost all of its disks, stops every revived home,
+even for calls that do not need W. For that, each cluster would keep the id twice for a day in each shard that a call writes to by an intent, whether or not it is ever revived.
+
 These were not built:
 
-- **Ask every shard.** A revived home would have every shard refuse its earlier eras' writes, collect the digests in its range once, and refuse those ids. That would catch the third case, so a fix is not impossible.
-  It needs the rows above, and the home takes no new id until every shard has answered, just when some are likely to be down. It still has no outcome for such an id, so every client would need a new kind of answer.
 - **Refuse an id that may be from before the revival.** An id is any text, and has no age. So that means every unknown id for a day, which is the outage that `revive` is there to end.
 - **Have the client say when it first sent the id.** An era is a time, so the home could compare. That protects only clients that do so, and that keep the time as long as the id.
 
-None of the shards' remedies helps if the write was lost with the home. The resend then writes once more what a client may already have seen.
-
 ## Test
 
-`SendTest.anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain`, which is expected to fail, has the home alone, and counts a write that shares its command. The tests with real nodes, and of the rows, are in commit 08e66c23.
+`SendTest.anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain`, which is expected to fail, has the home alone, and counts a write that shares its command, which is the case that has no fix. The first attempt's tests with real nodes, and of the rows, are in commit 08e66c23.
 
 ## Cost
 
