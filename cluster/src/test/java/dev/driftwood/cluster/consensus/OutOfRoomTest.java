@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
@@ -14,6 +15,8 @@ import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import dev.driftwood.cluster.consensus.wire.SnapshotPage;
+import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.testing.ExpectedToFail;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -262,6 +266,60 @@ class OutOfRoomTest {
         }
         assertThat(levels.stream().distinct())
                 .containsExactly(DiskLevel.ROOMY, DiskLevel.LOW, DiskLevel.CRITICAL, DiskLevel.FULL);
+    }
+
+    @Test
+    void statesThatDoNotFitTogetherGiveBackTheirRoomAndTakeTurns() throws Exception {
+        mountDisk(Files.createDirectory(folder.resolve("n2")), "size=100m");
+        try (var cluster = clusterWithASavedWrite()) {
+            Node leader = cluster.node(0);
+            Node cramped = cluster.node(2);
+            cluster.foundAnotherShard(leader, cluster.node(1), cramped);
+            cluster.runUntil(() -> cramped.groups().replicas().size() == 2);
+            List<Replica> replicas = List.copyOf(cramped.groups().replicas());
+            SnapshotPage.Builder small = begin(leader, cramped, replicas.getFirst());
+            sendNext(leader, cramped, small);
+            SnapshotPage.Builder endless = begin(leader, cramped, replicas.getLast());
+
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            sendNext(leader, cramped, endless);
+                        }
+                    })
+                    .isInstanceOf(CallFailed.class);
+
+            assertThat(find(cramped.folder, "incoming"))
+                    .as("states that are arriving")
+                    .hasSize(1);
+            assertThatThrownBy(() -> begin(leader, cramped, replicas.getLast())).hasMessageContaining("room");
+            sendNext(leader, cramped, small);
+            Gates.discardSnapshotIfIdleFor(replicas.getFirst(), Duration.ZERO);
+            assertThat(find(cramped.folder, "incoming")).isEmpty();
+            sendNext(leader, cramped, begin(leader, cramped, replicas.getLast()));
+        }
+    }
+
+    private static SnapshotPage.Builder begin(Node from, Node to, Replica replica) throws CallFailed {
+        SnapshotPage.Builder page = SnapshotPage.newBuilder()
+                .setGroup(replica.group().value())
+                .setLeaderTerm(replica.term() + 1000)
+                .setIndex(Integer.MAX_VALUE);
+        return page.setOpening(from.transport()
+                .call(to.id(), Raft.SNAPSHOT, page.build(), Deadline.after(TestCluster.PATIENCE))
+                .getOpening());
+    }
+
+    /** The term rises, so that no election overtakes the transfer. */
+    private static void sendNext(Node from, Node to, SnapshotPage.Builder page) throws CallFailed {
+        byte[] value = new byte[512 << 10];
+        ThreadLocalRandom.current().nextBytes(value);
+        page.setNumber(page.getNumber() + 1)
+                .setLeaderTerm(page.getLeaderTerm() + 1000)
+                .clearKeys()
+                .addKeys(ByteString.copyFromUtf8("key" + page.getNumber()))
+                .clearValues()
+                .addValues(ByteString.copyFrom(value));
+        from.call(to, Raft.SNAPSHOT, page.build());
     }
 
     private TestCluster clusterWithASavedWrite() throws Exception {

@@ -75,14 +75,20 @@ public record PeerService(
             return receipt.build();
         }
         var entry = new LogPosition(page.getTerm(), page.getIndex());
+        boolean isAlone = replicas.all().stream()
+                .noneMatch(other -> !other.equals(replica) && other.snapshots().isUnderWay());
         if (page.getNumber() == 0) {
-            return receipt.setHolds(raft.holds(entry))
+            boolean holds = raft.holds(entry);
+            if (!holds) {
+                replica.snapshots().checkMayBegin(isAlone);
+            }
+            return receipt.setHolds(holds)
                     .setOpening(replica.snapshots().opening())
                     .build();
         }
         var leadersEnd = new LogPosition(page.getLastTerm(), page.getLastIndex());
         try {
-            boolean isWhole = replica.snapshots().add(page);
+            boolean isWhole = replica.snapshots().add(page, isAlone);
             replicas.headway().note(0);
             return receipt.setHolds(isWhole && replicas.install(replica, entry, leadersEnd))
                     .build();

@@ -1,8 +1,10 @@
 package dev.driftwood.cluster.consensus.replica;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
+import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
@@ -10,16 +12,36 @@ import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed.Refused;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last. */
+/**
+ * Builds a leader's state beside the replica's own, which carries on meanwhile. A new transfer replaces the last.
+ *
+ * <p>Nothing but its end frees the room that a transfer takes. So one that is about to fill the disk is dropped, and begins
+ * again only when no other is under way. States that do not fit together therefore arrive one after another.
+ */
 final class SnapshotReceiver implements AutoCloseable {
+    /** Its sender has given up on the last page by then. */
+    static final Duration ABANDONED_AFTER = Duration.ofSeconds(30);
+
+    /** After a state has not fitted even by itself. It may shrink, or the disk may get room. */
+    private static final Duration REST = Duration.ofSeconds(30);
+
+    private static final Logger log = LoggerFactory.getLogger(SnapshotReceiver.class);
+
     private final ReplicaHost host;
     private final ReplicaFolder folder;
     private final long opening = ThreadLocalRandom.current().nextLong();
-    private @Nullable State incoming;
+    private volatile @Nullable State incoming;
+    private volatile long lastPageAtNanos;
+    private volatile boolean isLoading;
+    private boolean hasLackedRoom;
+    private Deadline restEnd = Deadline.after(Duration.ZERO);
     private long transfer;
     private int lastPage;
     private boolean complete;
@@ -35,31 +57,83 @@ final class SnapshotReceiver implements AutoCloseable {
         return opening;
     }
 
+    /** It never waits. */
+    boolean isUnderWay() {
+        return incoming != null;
+    }
+
+    /** @param isAlone whether no other replica on this node is being sent its state */
+    synchronized void checkMayBegin(boolean isAlone) throws Refused {
+        if (hasLackedRoom && !(isAlone && restEnd.hasPassed())) {
+            throw new Refused("this replica waits for room for a snapshot");
+        }
+    }
+
     /** Returns whether the state is now whole and synced. It then takes no more pages, so that it stays so. */
-    synchronized boolean add(SnapshotPage page) throws Refused, IOException, NotApplied {
-        if (closed || complete || host.reserve().isFull()) {
+    synchronized boolean add(SnapshotPage page, boolean isAlone) throws Refused, IOException, NotApplied {
+        if (closed || complete) {
             throw new Refused("this replica cannot take a snapshot now");
         }
         if (page.getOpening() != opening) {
             throw new Refused("that page is from before this replica was opened");
         }
+        isLoading = true;
+        try {
+            if (!host.reserve().isFull()
+                    && (page.getNumber() == 1 || host.reserve().hasRoomFor(0))) {
+                return load(page);
+            }
+        } catch (OutOfRoom _) {
+            // The disk has filled since that look.
+        } finally {
+            lastPageAtNanos = System.nanoTime();
+            isLoading = false;
+        }
+        if (isUnderWay()) {
+            log.warn(
+                    "The disk has no room for the state of {} beside the old one. It will be sent again",
+                    folder.group());
+            hasLackedRoom = true;
+            restEnd = Deadline.after(isAlone ? REST : Duration.ZERO);
+            discard();
+        }
+        throw new Refused("the disk has no room for a snapshot");
+    }
+
+    private boolean load(SnapshotPage page) throws Refused, IOException, NotApplied {
         if (page.getNumber() == 1) {
             discard();
             incoming = new State(folder.group(), folder.incoming(), host.memory());
             transfer = page.getTransfer();
             lastPage = 0;
         }
-        if (incoming == null || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
+        State state = incoming;
+        if (state == null || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
             throw new Refused("that page is not the next of the transfer under way");
         }
-        incoming.load(page.getKeysList(), page.getValuesList());
+        state.load(page.getKeysList(), page.getValuesList());
         lastPage++;
         if (page.getLast()) {
-            incoming.flush();
+            state.flush();
             closeIncoming();
             complete = true;
         }
         return complete;
+    }
+
+    /** It does not wait for a page that is being written. */
+    void discardIfIdleFor(Duration time) throws IOException {
+        if (isIdleFor(time)) {
+            synchronized (this) {
+                if (isIdleFor(time)) {
+                    discard();
+                }
+            }
+        }
+    }
+
+    private boolean isIdleFor(Duration time) {
+        return isUnderWay() && !isLoading && System.nanoTime() - lastPageAtNanos >= time.toNanos();
     }
 
     /** Takes the state from the frozen parent on this node instead. Returns its entry, if it is now whole and synced. */
@@ -93,8 +167,9 @@ final class SnapshotReceiver implements AutoCloseable {
     }
 
     private void closeIncoming() {
-        if (incoming != null) {
-            incoming.close();
+        State state = incoming;
+        if (state != null) {
+            state.close();
             incoming = null;
         }
     }

@@ -201,6 +201,7 @@ public final class Upkeep implements AutoCloseable {
                 replicas.reopen(replica);
                 continue;
             }
+            replica.snapshots().discardIfIdleFor(SnapshotReceiver.ABANDONED_AFTER);
             if (replica.state().isDamaged()) {
                 replica.leader()
                         .filter(leader -> !leader.equals(host.self()))

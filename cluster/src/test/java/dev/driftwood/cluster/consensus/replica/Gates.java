@@ -14,6 +14,7 @@ import dev.driftwood.cluster.map.GroupId;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -104,6 +105,10 @@ public final class Gates {
         ((LocalReplica) replica).raft().shutOutPeersIf(() -> !result.add(task.get()));
         // A gate that is shut already does not run it, and lets nothing pass.
         return result.isEmpty() ? task.get() : result.getFirst();
+    }
+
+    public static void discardSnapshotIfIdleFor(Replica replica, Duration time) throws IOException {
+        ((LocalReplica) replica).snapshots().discardIfIdleFor(time);
     }
 
     /** Has the log begin after the state, so that a newcomer needs a snapshot. */
