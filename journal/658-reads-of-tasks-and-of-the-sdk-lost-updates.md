@@ -20,3 +20,4 @@ Five new cases of `ConcurrentFilesTest.anEditOfWhatAnotherHasReplacedIsAConflict
 
 A continuation and a task's ending have some 20 more bytes for each object that was read, and both formats have changed. A write with the SDK's condition of absence counts as a lock, so a program that makes one, then reads an object that it had opened
 before and that another has since replaced, and then writes, now fails as `conflict`. A task's read of a newer version does not make up for its parent's of an older one, unless the parent has taken its lock again.
+As after any failure, a lock that is not a folder `NAME.lock` then stays.

@@ -412,6 +412,14 @@ static void reuse_a_journal(void) {
   }
 }
 
+static void fail_after_a_report_of_a_new_database(void) {
+  char header[100];
+  CHECK(read(open("/counters/new", O_RDWR | O_CREAT), header, sizeof header) == 0);
+  CHECK(mkdir("/counters/new.lock", 0777) == 0);
+  dw_put("counters/log", "begun", 5, NULL);
+  dw_fail("bad_row", "the first row is bad");
+}
+
 static void fill_a_new_folder(void) { put("/b/folder/out", read_stale_under("/b/folder")); }
 
 static void copy_beside_a_new_folder(void) { put("/b/out", read_stale_under("/b/folder")); }
@@ -710,7 +718,7 @@ int main(int argc, char **argv) {
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
-               CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(fail_after_a_report_of_a_new_database), CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

@@ -122,6 +122,17 @@ class FilesOnAClusterTest {
                 .isEqualTo(404);
     }
 
+    @Test
+    @ExpectedToFail(issue = "A failed invocation can leave a lock behind", with = "the lock is still there")
+    void soIsThatOfADatabaseInItsFirstTransaction() {
+        assertThat(invoke("files", "fail_after_a_report_of_a_new_database").errorCode())
+                .isEqualTo("bad_row");
+
+        assertThat(statusOf("/counters/new.lock/"))
+                .withFailMessage("the lock is still there")
+                .isEqualTo(404);
+    }
+
     private static int statusOf(String path) {
         return cluster.client().send("GET", path, BodyPublishers.noBody()).status();
     }
