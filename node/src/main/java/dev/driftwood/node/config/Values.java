@@ -20,6 +20,9 @@ final class Values {
     private static final Pattern URL = Pattern.compile("https?://[^/\\s]+/\\S+");
     private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5}) ?([smhd])");
 
+    /** Timers count nanoseconds, which overflow after 292 years. */
+    private static final int MOST_DAYS = 36_500;
+
     private Values() {}
 
     static long bytes(String text) {
@@ -34,12 +37,16 @@ final class Values {
     static Duration duration(String text) {
         Matcher duration = matching(DURATION, text, "a time is a number and a unit, such as 30s, 10m, 2h or 1d");
         long count = Long.parseLong(duration.group(1));
-        return switch (duration.group(2)) {
+        Duration time = switch (duration.group(2)) {
             case "s" -> Duration.ofSeconds(count);
             case "m" -> Duration.ofMinutes(count);
             case "h" -> Duration.ofHours(count);
             default -> Duration.ofDays(count);
         };
+        if (time.toDays() > MOST_DAYS) {
+            throw new IllegalArgumentException("a time is at most " + MOST_DAYS + "d");
+        }
+        return time;
     }
 
     static boolean onOrOff(String text) {

@@ -66,6 +66,7 @@ class NodeConfigTest {
         "memory = lots,such as 512m",
         "memory = 1m,at least 512m",
         "cluster.lost_after = 10,such as 30s",
+        "store.upload_life = 999999d,at most 36500d",
         "peer.address = 0.0.0.0:7401,able to dial it",
         "cluster.seeds = nowhere,HOST:PORT",
         "http.domains = *.example.com,without a scheme",
