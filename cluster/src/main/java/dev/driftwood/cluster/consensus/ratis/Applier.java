@@ -189,8 +189,12 @@ final class Applier extends BaseStateMachine {
     public void close() {
         RaftServer.Division opened = division;
         if (opened != null) {
-            ((AwaitToRun) Internals.read(CACHE_EVICTION, opened.getRaftLog())).close();
+            cacheEvictionOf(opened).close();
         }
+    }
+
+    static AwaitToRun cacheEvictionOf(RaftServer.Division division) {
+        return (AwaitToRun) Internals.read(CACHE_EVICTION, division.getRaftLog());
     }
 
     @Override

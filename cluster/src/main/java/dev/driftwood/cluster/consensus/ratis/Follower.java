@@ -7,9 +7,11 @@ import static dev.driftwood.cluster.consensus.ratis.Internals.method;
 import dev.driftwood.cluster.consensus.wire.Rest;
 import dev.driftwood.cluster.map.GroupId;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -24,8 +26,13 @@ record Follower(
         LeaderState leader,
         LogAppender appender,
         Cadence cadence,
-        AtomicInteger furthestPage) {
+        AtomicInteger furthestPage,
+        AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
+    private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
+    /** Longer than a page of a snapshot may take. */
+    private static final Duration LOG_KEPT_IN_SILENCE = Duration.ofSeconds(30);
 
     /** Ratis's own appender, which runs when its {@link Cadence} says. */
     static Follower of(RaftServer.Division division, LeaderState leader, FollowerInfo info, Cadence.Spare spare) {
@@ -39,7 +46,7 @@ record Follower(
                 info);
         cadence.complete(new Cadence(appender, spare));
         Hush.replaceSignal(appender, cadence.resultNow());
-        return new Follower(division, leader, appender, cadence.resultNow(), new AtomicInteger(-1));
+        return new Follower(division, leader, appender, cadence.resultNow(), new AtomicInteger(-1), new AtomicLong(NO_SNAPSHOT));
     }
 
     FollowerInfo info() {
@@ -98,10 +105,25 @@ record Follower(
     }
 
     /** A newcomer that only takes the same pages again makes no progress, and must not keep its change of members open. */
-    void tookPage(int number) {
+    void tookPage(int number, long ofIndex) {
+        if (number > 0) {
+            snapshotIndex.set(ofIndex);
+        }
         if (furthestPage.getAndAccumulate(number, Math::max) < number || isMember()) {
             answered();
         }
+    }
+
+    /** Ratis goes on from the entry that the snapshot stood for, and each message names the entry before its own. */
+    long lastUnneededAfterSnapshot() {
+        long snapshot = snapshotIndex.get();
+        return snapshot == NO_SNAPSHOT || isSilentFor(LOG_KEPT_IN_SILENCE)
+                ? Long.MAX_VALUE
+                : Math.max(snapshot, info().getMatchIndex()) - 1;
+    }
+
+    private boolean isSilentFor(Duration time) {
+        return info().getLastRpcResponseTime().elapsedTimeMs() > time.toMillis();
     }
 
     /** Ratis gives up on a silent newcomer only when it has nothing else to do, which in a busy group is never. */

@@ -203,6 +203,12 @@ final class Followers {
                 .min();
     }
 
+    long lastUnneededAfterSnapshots() {
+        return followers.values().stream()
+                .mapToLong(Follower::lastUnneededAfterSnapshot)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /** Whether the peer has synced that entry, or would have if it were not the spare. */
     boolean keepsUp(NodeId node, long index) {
         Follower follower = followers.get(node);

@@ -139,6 +139,11 @@ public final class Leadership {
                 : 0;
     }
 
+    /** The last entry that the peers which this leader has sent its state, or is sending it, can all do without. */
+    public long lastUnneededAfterSnapshots() {
+        return division.getInfo().isLeader() ? followers.lastUnneededAfterSnapshots() : Long.MAX_VALUE;
+    }
+
     /** If this replica leads, sends the heartbeats that would soon be due, or leaves them to {@code pulses}. */
     public void beatEarly(Pulses pulses) {
         followers.beatEarly(pulses, applier.isQuiet());

@@ -283,14 +283,26 @@ public final class Raft implements AutoCloseable {
         inbound.standAtOnce(leader, term);
     }
 
-    /** Notes that the state is synced up to {@code flushed}, and deletes the log's segments up to {@code index}. */
-    public void compact(Applied flushed, long index) {
+    /** Notes that the state is synced up to there. */
+    public void noteFlushed(Applied flushed) {
         applier.flushedUpTo(flushed);
+    }
+
+    /** Deletes the log's segments up to that entry, which must not be after the last that was {@linkplain #noteFlushed flushed}. */
+    public void dropLogUpTo(long index) {
         try {
-            var _ = division.getRaftLog().purge(Math.min(index, flushed.getIndex()));
+            var _ = division.getRaftLog().purge(index);
         } catch (IllegalStateException _) {
             // The replica has just closed, and its log is about to go anyway.
         }
+    }
+
+    /**
+     * While a peer lags, Ratis drops one segment from memory for each that it begins, and none if it is still busy with the last.
+     * Those that it missed would add up in a long log, so this has it drop another.
+     */
+    public void shrinkLogCache() {
+        Applier.cacheEvictionOf(division).signal();
     }
 
     /** Stops listening to peers for good, if the condition holds at a moment when none is being answered. */

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.state.StateMemory;
 import dev.driftwood.cluster.consensus.wire.Applied;
+import dev.driftwood.cluster.consensus.wire.DiskLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,7 +19,8 @@ import java.util.concurrent.Future;
 
 /**
  * Keeps a log short. Once the state is synced, the entries behind it are needed only by peers that were away, so a
- * bounded tail is kept for them. While the disk is short of room it also gives back what it can: the part of that tail
+ * bounded tail is kept for them. A peer that is sent the state needs all that is written meanwhile, or it would have to
+ * be sent the state again, so a longer tail is kept for that one. While the disk is short of room it also gives back what it can: the part of that tail
  * which no peer is likely to need, and the space of deleted rows. One thread owns it.
  */
 final class Compaction {
@@ -26,6 +28,11 @@ final class Compaction {
     private static final int KEPT_ENTRIES = 8192;
 
     private static final long KEPT_BYTES = 16 << 20;
+
+    private static final int ENTRIES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_ENTRIES;
+    /** Or twice the state, if that is more. A peer that falls further behind takes data more slowly than it is written. */
+    private static final long BYTES_KEPT_AFTER_A_SNAPSHOT = 16 * KEPT_BYTES;
+
     private static final int FLUSH_AFTER_ENTRIES = KEPT_ENTRIES / 2;
     private static final long FLUSH_AFTER_BYTES = KEPT_BYTES / 4;
     /** So that quiet groups give their write buffers back. */
@@ -51,6 +58,7 @@ final class Compaction {
     private volatile Deadline nextRewrite = Deadline.after(Duration.ZERO);
     private long appliedAtLastRound = -1;
     private long expendable = -1;
+    private boolean keepsLongerTail;
 
     Compaction(State state, Raft raft, DiskReserve reserve) {
         this.reserve = reserve;
@@ -68,8 +76,14 @@ final class Compaction {
         if (entries > 0 && (grown || due.hasPassed())) {
             flushAndTrim();
         }
+        if (keepsLongerTail) {
+            raft.shrinkLogCache();
+        }
         if (nextRound.hasPassed()) {
             nextRound = Deadline.after(ROUND);
+            if (keepsLongerTail) {
+                trim();
+            }
             if (reserve.isNear()) {
                 reclaim();
             }
@@ -112,12 +126,32 @@ final class Compaction {
         if (flushed.getIndex() > flushes.getLast().index) {
             flushes.add(new Flush(flushed.getIndex(), appliedBytes));
         }
-        expendable = Math.max(expendable, flushed.getIndex() - KEPT_ENTRIES);
-        while (flushes.size() > 1
-                && (flushes.getFirst().index < expendable
-                        || appliedBytes - flushes.getFirst().appliedBytes > KEPT_BYTES)) {
-            expendable = Math.max(expendable, flushes.removeFirst().index);
+        raft.noteFlushed(flushed);
+        expendable = Math.max(expendable, lastBeforeTailOf(KEPT_ENTRIES, KEPT_BYTES));
+        trim();
+    }
+
+    private void trim() throws NotApplied {
+        long unneeded = raft.leadership().lastUnneededAfterSnapshots();
+        keepsLongerTail = unneeded < expendable && mayKeepAllAfter(unneeded);
+        long last = keepsLongerTail ? unneeded : expendable;
+        while (flushes.size() > 1 && flushes.getFirst().index < last) {
+            flushes.removeFirst();
         }
-        raft.compact(flushed, expendable);
+        raft.dropLogUpTo(Math.min(last, flushes.getLast().index));
+    }
+
+    private boolean mayKeepAllAfter(long index) throws NotApplied {
+        long bytes = Math.max(BYTES_KEPT_AFTER_A_SNAPSHOT, 2 * state.bytesOnDisk());
+        return reserve.level() == DiskLevel.ROOMY && index >= lastBeforeTailOf(ENTRIES_KEPT_AFTER_A_SNAPSHOT, bytes);
+    }
+
+    /** The last entry that must go if no more than this is to be kept behind the last flush. */
+    private long lastBeforeTailOf(int entries, long bytes) {
+        Flush latest = flushes.getLast();
+        return flushes.stream()
+                .filter(flush -> latest.appliedBytes - flush.appliedBytes > bytes)
+                .mapToLong(Flush::index)
+                .reduce(latest.index - entries, Math::max);
     }
 }

@@ -115,7 +115,8 @@ public final class Gates {
     public static void compact(Replica replica) throws NotApplied {
         var local = (LocalReplica) replica;
         Applied flushed = local.state().flush();
-        local.raft().compact(flushed, flushed.getIndex());
+        local.raft().noteFlushed(flushed);
+        local.raft().dropLogUpTo(flushed.getIndex());
     }
 
     /** The monitor under which Ratis changes the replica's term, vote and role. */

@@ -1,0 +1,59 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.ratis.Raft;
+import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.transport.Tap;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LongSnapshotsTest {
+    /** Each fills a page of a snapshot. */
+    private static final String ITEM = "item" + " ".repeat(512 << 10);
+
+    private static final int PAGES = 32;
+
+    /** Twice as much is written during each transfer as a log usually keeps. */
+    @Test
+    void aReplicaCatchesUpThoughWritesGoOnWhileItIsSentTheState(@TempDir Path folder) throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node away = cluster.node(2);
+            leader.save("first");
+            cluster.runUntil(() -> !away.localItems().isEmpty());
+            away.stop();
+            for (int i = 0; i < PAGES + 8; i++) {
+                leader.save(ITEM);
+            }
+            Gates.compact(leader.replica().orElseThrow());
+            cluster.runUntil(() -> !TestCluster.hasFirstSegment(leader));
+
+            var transfers = new AtomicInteger();
+            away.start(transport -> Tap.install(transport, Raft.SNAPSHOT, (page, caller, real) -> {
+                if (page.getNumber() == PAGES) {
+                    transfers.incrementAndGet();
+                }
+                if (page.getNumber() > 0 && page.getNumber() <= PAGES) {
+                    leader.append(ITEM);
+                    leader.append(ITEM);
+                }
+                return real.handle(page, caller);
+            }));
+            cluster.publish();
+            cluster.runUntil(() -> transfers.get() > 0);
+
+            // An election may cost one more.
+            cluster.runUntil(() -> transfers.get() > 2 || appliedAt(away) >= appliedAt(leader));
+            assertThat(transfers).hasValueLessThan(3);
+        }
+    }
+
+    private static long appliedAt(Node node) {
+        return node.replica().map(replica -> replica.context().index()).orElse(-1L);
+    }
+}
