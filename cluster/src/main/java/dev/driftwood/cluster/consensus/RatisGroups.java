@@ -24,6 +24,7 @@ import dev.driftwood.cluster.consensus.witness.Witnesses;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.liveness.Liveness;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.MapCache;
@@ -46,6 +47,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** {@link Groups} on Apache Ratis and RocksDB. It makes, moves and deletes this node's replicas as the map directs. */
 public final class RatisGroups implements Groups, AutoCloseable {
@@ -283,10 +285,21 @@ public final class RatisGroups implements Groups, AutoCloseable {
     public Holding holding() {
         DiskLevel disk = host.reserve().level();
         boolean isBehind = disk == DiskLevel.FULL
+                || !isReady()
                 || replicas.isWaitingForRoom()
                 || replicas.all().stream().anyMatch(LocalReplica::isDamaged)
                 || behindConditions.stream().anyMatch(BooleanSupplier::getAsBoolean);
-        return new Holding(disk != DiskLevel.ROOMY, isBehind, replicas.headway().isBeingMade());
+        ClusterMap map = host.maps().current();
+        boolean lacksLeader = replicas.all().stream()
+                .anyMatch(replica -> replica.leader().isEmpty()
+                        && map.group(replica.group())
+                                .filter(group -> group.voters().contains(host.self()))
+                                .isPresent());
+        Set<NodeId> followersBehind = replicas.all().stream()
+                .flatMap(replica -> replica.votersBehind().stream())
+                .collect(Collectors.toUnmodifiableSet());
+        return new Holding(
+                disk != DiskLevel.ROOMY, isBehind, replicas.headway().isBeingMade(), lacksLeader, followersBehind);
     }
 
     /** Hands each group that this node leads to another voter, so that stopping costs no election. It leads no more. */

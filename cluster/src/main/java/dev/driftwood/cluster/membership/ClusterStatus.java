@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 /**
  * The cluster as one node sees it, for operators.
  *
- * @param settled every group is whole and answering, and nothing is moving or splitting, or about to: it is safe to stop a node
+ * @param settled every group is known to be whole and led, and nothing is moving or splitting, or about to: it is safe to stop a node
  * @param moving groups whose replicas are being moved
  * @param degraded groups with a voter that is suspect, lost, waiting or behind
  * @param mapGroup the names of the nodes that hold the map
@@ -49,7 +49,8 @@ public record ClusterStatus(
             Predicate<NodeId> isStarved,
             Map<NodeId, List<String>> waiting,
             Set<NodeId> behind,
-            Shunned shunned) {
+            Shunned shunned,
+            boolean isRollCallConclusive) {
         Predicate<NodeId> absent = node -> suspects.contains(node)
                 || behind.contains(node)
                 || waiting.containsKey(node)
@@ -57,6 +58,7 @@ public record ClusterStatus(
         int moving = count(map.groups(), group -> !group.isSettled());
         int degraded = count(map.groups(), group -> group.voters().stream().anyMatch(absent));
         boolean settled = map.isFounded()
+                && isRollCallConclusive
                 && moving == 0
                 && degraded == 0
                 && waiting.isEmpty()

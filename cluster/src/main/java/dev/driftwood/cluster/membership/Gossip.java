@@ -134,6 +134,9 @@ final class Gossip implements AutoCloseable {
                 .setShortOfRoom(own.isShortOfRoom())
                 .setBehind(own.isBehind())
                 .setReceiving(own.isReceiving())
+                .setLacksLeader(own.lacksLeader())
+                .addAllFollowersBehind(
+                        own.followersBehind().stream().map(NodeId::toString).toList())
                 .setStarved(transport.lag().isStarved())
                 .setSlowDisk(transport.ownDisk().isSlow())
                 .setWaiting(isWaitingForWitnesses.getAsBoolean());

@@ -146,7 +146,14 @@ public final class Membership implements AutoCloseable {
         map.members().stream().map(Member::id).filter(transport::isUnresponsive).forEach(suspects::add);
         Absentees found = rollCall.orElse(Absentees.getDefaultInstance());
         var shunned = new Shunned(nodes(found.getShortOfRoomList()), nodes(found.getStalledList()));
-        return ClusterStatus.of(map, suspects, transport::isStarved, waiting, nodes(found.getBehindList()), shunned);
+        return ClusterStatus.of(
+                map,
+                suspects,
+                transport::isStarved,
+                waiting,
+                nodes(found.getBehindList()),
+                shunned,
+                found.getConclusive());
     }
 
     /**
@@ -179,11 +186,24 @@ public final class Membership implements AutoCloseable {
     private Optional<Absentees> lastRollCall() {
         try {
             mapLog.latest(Deadline.after(STATUS_WAIT));
-            NodeId leader = mapLog.groups().leader(GroupId.MAP).orElseThrow(() -> new NotApplied("no leader is known"));
-            return Optional.of(
-                    transport.call(leader, Steward.ABSENTEES, Empty.getDefaultInstance(), Deadline.after(STATUS_WAIT)));
-        } catch (NotApplied | CallFailed _) {
+        } catch (NotApplied _) {
             // An operator needs an answer most when the map's group has none.
+            return Optional.empty();
+        }
+        // Any replica answers a query, so a node outside the map's group may know no leader, or only a former one.
+        Deadline deadline = Deadline.after(STATUS_WAIT);
+        return mapLog.groups()
+                .leader(GroupId.MAP)
+                .flatMap(leader -> rollCallAt(leader, deadline))
+                .or(() -> mapLog.groups()
+                        .askForLeader(GroupId.MAP, deadline)
+                        .flatMap(leader -> rollCallAt(leader, deadline)));
+    }
+
+    private Optional<Absentees> rollCallAt(NodeId leader, Deadline deadline) {
+        try {
+            return Optional.of(transport.call(leader, Steward.ABSENTEES, Empty.getDefaultInstance(), deadline));
+        } catch (CallFailed _) {
             return Optional.empty();
         }
     }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * One term's search for lost members, by the map's leader. Each round calls the next few members in turn, and all that
- * were silent, impaired, short of room or receiving replicas. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
+ * were silent, impaired, short of room or receiving replicas, or knew of a group that is not whole. So at rest it costs the same in any cluster, and in a large one a death is first noticed a little later:
  * after 40 s at most among 600 nodes, against the minutes that it takes to be declared lost.
  */
 final class RollCall {
@@ -56,10 +56,13 @@ final class RollCall {
     private Set<NodeId> impaired = Set.of();
 
     private Set<NodeId> behind = Set.of();
+    private Set<NodeId> leadingSomeBehind = Set.of();
+    private Set<NodeId> lackingLeaders = Set.of();
     private Set<NodeId> shortOfRoom = Set.of();
     private final Stalls stalls = new Stalls();
 
     private int turn;
+    private boolean hasCalledAll;
     private long lastRoundNanos = System.nanoTime();
 
     RollCall(long term, Duration lostAfter, Gossip gossip, MapLog mapLog) {
@@ -82,6 +85,11 @@ final class RollCall {
         return behind;
     }
 
+    /** Whether {@link #behind} is all of them. Only a group's leader knows who is behind in it. */
+    boolean isConclusive() {
+        return hasCalledAll && lackingLeaders.isEmpty();
+    }
+
     Attendance call() {
         ClusterMap map = mapLog.maps().current();
         List<Member> called = due(map);
@@ -100,7 +108,14 @@ final class RollCall {
         unfitness.record(map, fit, length, hasMajority);
         lastRoundNanos = now;
         impaired = saying(replies, reply -> reply.getStarved() || reply.getSlowDisk() || reply.getWaiting());
-        behind = saying(replies, SyncReply::getBehind);
+        behind = Stream.concat(
+                        saying(replies, SyncReply::getBehind).stream(),
+                        replies.values().stream()
+                                .flatMap(reply -> reply.getFollowersBehindList().stream())
+                                .map(NodeId::parse))
+                .collect(Collectors.toUnmodifiableSet());
+        leadingSomeBehind = saying(replies, reply -> reply.getFollowersBehindCount() > 0);
+        lackingLeaders = saying(replies, SyncReply::getLacksLeader);
         shortOfRoom = saying(replies, SyncReply::getShortOfRoom);
         stalls.record(map, absences.silent(), saying(replies, SyncReply::getReceiving), length);
         Set<NodeId> returned =
@@ -123,7 +138,14 @@ final class RollCall {
 
     private List<Member> due(ClusterMap map) {
         List<Member> members = map.members();
-        Set<NodeId> watched = Stream.of(unfitness.silent(), impaired, behind, shortOfRoom, stalls.receivers())
+        Set<NodeId> watched = Stream.of(
+                        unfitness.silent(),
+                        impaired,
+                        behind,
+                        leadingSomeBehind,
+                        lackingLeaders,
+                        shortOfRoom,
+                        stalls.receivers())
                 .flatMap(Set::stream)
                 .collect(Collectors.toSet());
         var due = new ArrayList<Member>();
@@ -135,6 +157,7 @@ final class RollCall {
                 due.add(member);
             }
         }
+        hasCalledAll |= turn + CALLED_IN_TURN >= members.size();
         turn = (turn + CALLED_IN_TURN) % Math.max(1, members.size());
         return due;
     }

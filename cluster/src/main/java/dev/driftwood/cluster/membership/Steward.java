@@ -15,6 +15,7 @@ import dev.driftwood.cluster.membership.RollCall.Attendance;
 import dev.driftwood.cluster.membership.wire.Absentees;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
+import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
 import dev.driftwood.cluster.transport.Transport;
@@ -45,8 +46,7 @@ final class Steward implements AutoCloseable {
     private final Chore revising = new Chore("map-revision", RollCall.INTERVAL, this::revise);
     private final Chore calling = new Chore("roll-call", RollCall.INTERVAL, this::callRoll);
     private volatile Attendance attendance = Attendance.FULL;
-    private volatile Set<NodeId> impaired = Set.of();
-    private volatile Set<NodeId> behind = Set.of();
+    private volatile Absentees absentees = Absentees.getDefaultInstance();
     private @Nullable RollCall rollCall;
     private @Nullable Grounds contentWith;
 
@@ -57,15 +57,12 @@ final class Steward implements AutoCloseable {
     }
 
     void start(Transport transport) {
-        transport.serve(
-                ABSENTEES,
-                (_, _) -> Absentees.newBuilder()
-                        .addAllNodes(names(attendance.silent()))
-                        .addAllImpaired(names(impaired))
-                        .addAllBehind(names(behind))
-                        .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
-                        .addAllStalled(names(attendance.shunned().stalled()))
-                        .build());
+        transport.serve(ABSENTEES, (_, _) -> {
+            if (mapLog.groups().replica(GroupId.MAP).filter(Replica::isLeader).isEmpty()) {
+                throw new CallFailed.Refused("this node does not lead the map");
+            }
+            return absentees;
+        });
         mapLog.groups().onApplied(replica -> {
             if (replica.group().equals(GroupId.MAP)) {
                 revising.wake();
@@ -91,14 +88,21 @@ final class Steward implements AutoCloseable {
         if (rollCall != null && !term.equals(Optional.of(rollCall.term()))) {
             rollCall = null;
             attendance = Attendance.FULL;
+            absentees = Absentees.getDefaultInstance();
         }
         if (term.isPresent()) {
             if (rollCall == null) {
                 rollCall = new RollCall(term.get(), lostAfter, gossip, mapLog);
             }
             attendance = rollCall.call();
-            impaired = rollCall.impaired();
-            behind = rollCall.behind();
+            absentees = Absentees.newBuilder()
+                    .addAllNodes(names(attendance.silent()))
+                    .addAllImpaired(names(rollCall.impaired()))
+                    .addAllBehind(names(rollCall.behind()))
+                    .addAllShortOfRoom(names(attendance.shunned().shortOfRoom()))
+                    .addAllStalled(names(attendance.shunned().stalled()))
+                    .setConclusive(rollCall.isConclusive())
+                    .build();
         }
     }
 

@@ -79,7 +79,7 @@ class PoorReceiversTest {
     }
 
     private ClusterStatus statusOf(ClusterMap map, Set<NodeId> behind) {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), behind, cluster.shunned);
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), behind, cluster.shunned, true);
     }
 
     private void pass(Stalls stalls, ClusterMap map, Set<NodeId> receiving, Duration time) {

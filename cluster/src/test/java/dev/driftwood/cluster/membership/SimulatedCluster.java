@@ -178,7 +178,7 @@ final class SimulatedCluster {
     }
 
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned).nodes().stream()
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned, true).nodes().stream()
                 .filter(node -> node.state().equals("up"))
                 .mapToInt(measure)
                 .summaryStatistics();

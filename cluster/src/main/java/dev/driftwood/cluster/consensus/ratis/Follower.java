@@ -26,6 +26,7 @@ record Follower(
         LeaderState leader,
         LogAppender appender,
         Cadence cadence,
+        Pace pace,
         AtomicInteger furthestPage,
         AtomicLong snapshotIndex) {
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
@@ -46,7 +47,14 @@ record Follower(
                 info);
         cadence.complete(new Cadence(appender, spare));
         Hush.replaceSignal(appender, cadence.resultNow());
-        return new Follower(division, leader, appender, cadence.resultNow(), new AtomicInteger(-1), new AtomicLong(NO_SNAPSHOT));
+        return new Follower(
+                division,
+                leader,
+                appender,
+                cadence.resultNow(),
+                new Pace(division.getRaftLog().getNextIndex() - 1),
+                new AtomicInteger(-1),
+                new AtomicLong(NO_SNAPSHOT));
     }
 
     FollowerInfo info() {
@@ -122,6 +130,16 @@ record Follower(
                 : Math.max(snapshot, info().getMatchIndex()) - 1;
     }
 
+    /** Whether the group could not count on it at once. In an idle group only its silence shows that. */
+    boolean isBehind() {
+        notePace();
+        return pace.isBehind() || isSilentFor(Pace.ALLOWED_DELAY);
+    }
+
+    private void notePace() {
+        pace.note(info().getMatchIndex(), division.getRaftLog().getLastCommittedIndex());
+    }
+
     private boolean isSilentFor(Duration time) {
         return info().getLastRpcResponseTime().elapsedTimeMs() > time.toMillis();
     }
@@ -145,6 +163,7 @@ record Follower(
             info().updateMatchIndex(index);
             leader.onFollowerSuccessAppendEntries(info());
         }
+        notePace();
     }
 
     /** Ratis trusts that a peer's log never shrinks, and would not send one that was discarded what it once had. */

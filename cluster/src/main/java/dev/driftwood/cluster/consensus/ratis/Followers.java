@@ -203,6 +203,13 @@ final class Followers {
                 .min();
     }
 
+    List<NodeId> votersBehind() {
+        return followers.entrySet().stream()
+                .filter(each -> each.getValue().isVoter() && each.getValue().isBehind())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     long lastUnneededAfterSnapshots() {
         return followers.values().stream()
                 .mapToLong(Follower::lastUnneededAfterSnapshot)

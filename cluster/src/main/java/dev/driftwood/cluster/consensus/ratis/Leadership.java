@@ -139,6 +139,11 @@ public final class Leadership {
                 : 0;
     }
 
+    /** The voters that do not keep up with this leader, or do not answer it. It never blocks. */
+    public List<NodeId> votersBehind() {
+        return division.getInfo().isLeader() ? followers.votersBehind() : List.of();
+    }
+
     /** The last entry that the peers which this leader has sent its state, or is sending it, can all do without. */
     public long lastUnneededAfterSnapshots() {
         return division.getInfo().isLeader() ? followers.lastUnneededAfterSnapshots() : Long.MAX_VALUE;

@@ -173,7 +173,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
     private SnapshotReceipt bringUpTo(LogPosition entry, NodeId node, long term) throws IOException {
         Follower follower = follower(node);
         try {
-            return new SnapshotSender(host, state, standing(), node, term, page -> follower.tookPage(page, entry.index())).bringUpTo(entry);
+            return new SnapshotSender(
+                            host, state, standing(), node, term, page -> follower.tookPage(page, entry.index()))
+                    .bringUpTo(entry);
         } catch (CallFailed | NotApplied e) {
             // Ratis would try again at once.
             Deadline.after(CALL_TIMEOUT).pause(RatisSettings.SHORTEST_ELECTION_TIMEOUT.dividedBy(4));

@@ -123,6 +123,10 @@ public final class LocalReplica implements Replica {
         return raft.leader().filter(leader -> !leader.equals(host.self()) || isLeader());
     }
 
+    public List<NodeId> votersBehind() {
+        return raft.leadership().votersBehind();
+    }
+
     public long lag() {
         return raft.leadership().lag();
     }

@@ -1,0 +1,38 @@
+package dev.driftwood.cluster.consensus.ratis;
+
+import dev.driftwood.cluster.Deadline;
+import java.time.Duration;
+
+/**
+ * Whether a peer keeps up with its leader. In a busy group it always lacks some entries, so what counts is how long it takes to
+ * get those that were committed at some moment. One that was late stays behind until it has been in time once. Thread-safe.
+ */
+final class Pace {
+    /** Longer than {@link Cadence} ever keeps entries back. */
+    static final Duration ALLOWED_DELAY = Duration.ofSeconds(5);
+
+    private long goal;
+    private boolean hasReachedGoal;
+    private boolean wasLate;
+    private Deadline due = Deadline.after(Duration.ZERO);
+
+    /** A new leader knows nothing of its peer, which is therefore behind until it is known to hold that entry. */
+    Pace(long firstGoal) {
+        goal = firstGoal;
+    }
+
+    synchronized void note(long held, long committed) {
+        if (held < goal) {
+            hasReachedGoal = false;
+            return;
+        }
+        wasLate = held < committed && !hasReachedGoal && due.hasPassed();
+        hasReachedGoal = held >= committed;
+        goal = committed;
+        due = Deadline.after(ALLOWED_DELAY);
+    }
+
+    synchronized boolean isBehind() {
+        return wasLate || (!hasReachedGoal && due.hasPassed());
+    }
+}
