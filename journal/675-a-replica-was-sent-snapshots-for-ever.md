@@ -15,7 +15,8 @@ or beyond 131,072 entries or the larger of 256 MiB and twice the state. While a 
 
 ## Test
 
-`LongSnapshotsTest` writes 32 MiB during each transfer. Without the fix it saw a third transfer. No test reaches the new bounds.
+`LongSnapshotsTest` writes 32 MiB during each transfer. Without the fix it saw a third transfer. The first fix kept only one entry before the snapshot's, and the tester's case still needed two transfers:
+a heartbeat that does not fit makes Ratis step back. The test now forces that heartbeat, and failed with one entry. No test reaches the new bounds.
 
 ## Cost
 

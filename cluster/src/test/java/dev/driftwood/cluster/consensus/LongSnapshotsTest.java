@@ -2,11 +2,12 @@ package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.ratis.Raft;
-import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.transport.Tap;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,16 +28,19 @@ class LongSnapshotsTest {
             leader.save("first");
             cluster.runUntil(() -> !away.localItems().isEmpty());
             away.stop();
-            for (int i = 0; i < PAGES + 8; i++) {
+            for (int i = 0; i < PAGES || TestCluster.hasFirstSegment(leader); i++) {
                 leader.save(ITEM);
             }
-            Gates.compact(leader.replica().orElseThrow());
-            cluster.runUntil(() -> !TestCluster.hasFirstSegment(leader));
+            long term = leader.replica().orElseThrow().term();
 
             var transfers = new AtomicInteger();
             away.start(transport -> Tap.install(transport, Raft.SNAPSHOT, (page, caller, real) -> {
                 if (page.getNumber() == PAGES) {
                     transfers.incrementAndGet();
+                }
+                if (page.getNumber() > PAGES - 4 && page.getNumber() <= PAGES) {
+                    // A heartbeat falls due, so it is the first message after the snapshot, and does not fit.
+                    Deadline.after(TestCluster.PATIENCE).pause(Duration.ofMillis(450));
                 }
                 if (page.getNumber() > 0 && page.getNumber() <= PAGES) {
                     leader.append(ITEM);
@@ -47,9 +51,9 @@ class LongSnapshotsTest {
             cluster.publish();
             cluster.runUntil(() -> transfers.get() > 0);
 
-            // An election may cost one more.
-            cluster.runUntil(() -> transfers.get() > 2 || appliedAt(away) >= appliedAt(leader));
-            assertThat(transfers).hasValueLessThan(3);
+            cluster.runUntil(() -> transfers.get() > 1 || appliedAt(away) >= appliedAt(leader));
+            long elections = leader.replica().orElseThrow().term() - term;
+            assertThat((long) transfers.get()).isLessThanOrEqualTo(1 + elections);
         }
     }
 

@@ -32,6 +32,9 @@ record Follower(
     private static final Method CATCH_UP = method(inner("FollowerInfoImpl"), "catchUp");
     private static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
+    /** A message names the entry before its own, and Ratis steps back by one more for each heartbeat that does not fit. */
+    private static final int STEPS_BACK = 16;
+
     /** Longer than a page of a snapshot may take. */
     private static final Duration LOG_KEPT_IN_SILENCE = Duration.ofSeconds(30);
 
@@ -122,12 +125,12 @@ record Follower(
         }
     }
 
-    /** Ratis goes on from the entry that the snapshot stood for, and each message names the entry before its own. */
+    /** Ratis goes on from the entry that the snapshot stood for, although the state that was sent is later. */
     long lastUnneededAfterSnapshot() {
         long snapshot = snapshotIndex.get();
         return snapshot == NO_SNAPSHOT || isSilentFor(LOG_KEPT_IN_SILENCE)
                 ? Long.MAX_VALUE
-                : Math.max(snapshot, info().getMatchIndex()) - 1;
+                : Math.max(snapshot, info().getMatchIndex()) - STEPS_BACK;
     }
 
     /** Whether the group could not count on it at once. In an idle group only its silence shows that. */
