@@ -182,7 +182,7 @@ final class StoreRig implements AutoCloseable {
     void setRoster(List<NodeId> voters, NodeId... listeners) {
         epoch++;
         log.setRoster(new Roster(epoch, Set.copyOf(voters), Set.of(listeners)));
-        Group group = new Group(SHARD, voters, epoch, List.of(listeners), voters, voters.getFirst());
+        Group group = new Group(SHARD, false, voters, epoch, List.of(listeners), voters, voters.getFirst());
         var map = new ClusterMap(1, epoch, members, List.of(new Shard(SHARD, Long.MIN_VALUE)), List.of(group));
         nodes.forEach(node -> node.maps().offer(map));
     }

@@ -45,7 +45,8 @@ public final class CatalogMachine implements Machine {
         if (isExpected) {
             for (CatalogSegment segment : install.getSegmentsList()) {
                 if (segment.getRevision() > state.getRevisions(segment.getNumber())) {
-                    state.setRevisions(segment.getNumber(), segment.getRevision());
+                    state.setRevisions(segment.getNumber(), segment.getRevision())
+                            .setTags(segment.getNumber(), segment.getTag());
                     table.put(keyOf(segment.getNumber()), segment.toByteString());
                     table.put(REVISIONS, state.build().toByteString());
                 }
@@ -90,7 +91,9 @@ public final class CatalogMachine implements Machine {
     private static CatalogState.Builder revisionsIn(TableView table) {
         return table.get(REVISIONS)
                 .map(saved -> parse(CatalogState.parser(), saved).toBuilder())
-                .orElseGet(() -> CatalogState.newBuilder().addAllRevisions(Collections.nCopies(Segment.COUNT, 0L)));
+                .orElseGet(() -> CatalogState.newBuilder()
+                        .addAllRevisions(Collections.nCopies(Segment.COUNT, 0L))
+                        .addAllTags(Collections.nCopies(Segment.COUNT, 0L)));
     }
 
     private static ByteString keyOf(int number) {

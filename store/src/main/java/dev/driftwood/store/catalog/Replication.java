@@ -36,7 +36,7 @@ final class Replication {
         this.groups = groups;
     }
 
-    /** It only ever moves forwards, and holds nothing that the primary has not committed. */
+    /** It holds nothing that the primary has not committed, and goes back only if the whole cluster has. */
     Snapshot copy() {
         return copy;
     }
@@ -47,7 +47,25 @@ final class Replication {
 
     /** The group's revisions, with everything that it had committed when this call began. */
     CatalogState revisionsAt(Recipient group, Deadline deadline) throws NotApplied {
-        return query(group, List.of(), deadline);
+        Snapshot before = copy;
+        CatalogState reported = query(group, List.of(), deadline);
+        if (group.equals(Quorums.PRIMARY)) {
+            for (Segment undone : before.undoneAt(reported)) {
+                takeBack(undone, deadline);
+            }
+        }
+        return reported;
+    }
+
+    /** The cluster was restored from a backup while this node ran. Its copy would hide later changes, and overwrite them. */
+    private void takeBack(Segment undone, Deadline deadline) throws NotApplied {
+        Segment present = query(Quorums.PRIMARY, List.of(undone.number()), deadline).getSegmentsList().stream()
+                .map(Segment::of)
+                .findAny()
+                .orElse(Segment.empty(undone.number()));
+        synchronized (this) {
+            copy = copy.replace(undone, present);
+        }
     }
 
     /** Brings this node's copy up to the revisions that the group has reported. */

@@ -8,7 +8,7 @@ import dev.driftwood.store.wire.CatalogSegment;
  * The entries whose names hash to one of a fixed number of parts. A segment is the unit of replication: it is always
  * sent whole, and the higher revision wins. So there is no log of changes to trim, and a removal leaves no tombstone.
  */
-record Segment(int number, long revision, CatalogEntries entries) {
+record Segment(int number, long revision, long tag, CatalogEntries entries) {
     static final int COUNT = 64;
     /** With {@link #COUNT}, this bounds the catalog at 8 MiB, which is about 40,000 typical entries. */
     static final int MAX_BYTES = 128 << 10;
@@ -16,7 +16,7 @@ record Segment(int number, long revision, CatalogEntries entries) {
     static final int BATCH_BYTES = 512 << 10;
 
     static Segment empty(int number) {
-        return new Segment(number, 0, CatalogEntries.getDefaultInstance());
+        return new Segment(number, 0, 0, CatalogEntries.getDefaultInstance());
     }
 
     /** The language fixes how a string's hash code is computed, so every node and every release agrees on this. */
@@ -31,7 +31,8 @@ record Segment(int number, long revision, CatalogEntries entries) {
 
     static Segment of(CatalogSegment wire) {
         try {
-            return new Segment(wire.getNumber(), wire.getRevision(), CatalogEntries.parseFrom(wire.getEntries()));
+            return new Segment(
+                    wire.getNumber(), wire.getRevision(), wire.getTag(), CatalogEntries.parseFrom(wire.getEntries()));
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("segment " + wire.getNumber() + " of the catalog is malformed", e);
         }
@@ -41,6 +42,7 @@ record Segment(int number, long revision, CatalogEntries entries) {
         return CatalogSegment.newBuilder()
                 .setNumber(number)
                 .setRevision(revision)
+                .setTag(tag)
                 .setEntries(entries.toByteString())
                 .build();
     }

@@ -1,6 +1,7 @@
 package dev.driftwood.store.catalog;
 
 import com.google.protobuf.MessageLite;
+import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.wire.CatalogEntries;
@@ -87,6 +88,22 @@ public final class Snapshot {
             }
         }
         return new Snapshot(List.copyOf(merged));
+    }
+
+    /** The segments from the primary's present era that it has not got, if it was asked after this snapshot was taken. */
+    List<Segment> undoneAt(CatalogState primary) {
+        return segments.stream()
+                .filter(segment -> Era.of(segment.revision()).equals(Era.of(primary.getLeastNewRevision())))
+                .filter(segment -> segment.revision() >= primary.getRevisions(segment.number())
+                        && segment.tag() != primary.getTags(segment.number()))
+                .toList();
+    }
+
+    /** This snapshot with another segment in the place of that one, if it still has it. */
+    Snapshot replace(Segment undone, Segment instead) {
+        return new Snapshot(segments.stream()
+                .map(segment -> segment.equals(undone) ? instead : segment)
+                .toList());
     }
 
     /** The segments that a group in this state lacks. */

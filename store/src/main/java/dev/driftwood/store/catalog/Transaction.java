@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -147,7 +148,8 @@ public final class Transaction {
     /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */
     List<Segment> changedSegments() {
         var changed = new ArrayList<Segment>();
-        written.forEach((number, entries) -> changed.add(new Segment(number, nextRevision(number), entries.build())));
+        written.forEach((number, entries) -> changed.add(new Segment(
+                number, nextRevision(number), ThreadLocalRandom.current().nextLong(), entries.build())));
         for (Segment segment : changed) {
             int before = base.segment(segment.number()).entries().getSerializedSize();
             if (grown.contains(segment.number())

@@ -37,6 +37,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
     private static final Section<Int64Value> NUMBERS = new Section<>("numbers", Int64Value.parser());
@@ -329,6 +331,48 @@ class CatalogTest {
         new Node().catalog.remove(NUMBERS, "revoked", patiently());
 
         assertThat(remembers.get("revoked", patiently())).isEmpty();
+    }
+
+    /** The node's revision is then the same as the cluster's, or higher. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aNodeThatOutlivesARestoreOfEveryGroupHearsOfLaterRemovals(int undoneChanges) {
+        Node survivor = new Node();
+        survivor.put("revoked", 0);
+        Runnable restore = backUp();
+        IntStream.rangeClosed(1, undoneChanges).forEach(value -> survivor.put("revoked", value));
+        restore.run();
+
+        new Node().catalog.remove(NUMBERS, "revoked", patiently());
+
+        assertThat(survivor.get("revoked", patiently())).isEmpty();
+    }
+
+    @Test
+    void aNodeThatOutlivesARestoreOfEveryGroupDoesNotBringBackWhatWasRemovedSince() {
+        Node survivor = new Node();
+        survivor.put("revoked", 0);
+        Runnable restore = backUp();
+        IntStream.rangeClosed(1, 5).forEach(value -> survivor.put("revoked", value));
+        restore.run();
+        new Node().catalog.remove(NUMBERS, "revoked", patiently());
+
+        survivor.put("other", 1);
+
+        assertThat(new Node().get("revoked", patiently())).isEmpty();
+    }
+
+    private Runnable backUp() {
+        var backup = new HashMap<Recipient, MemoryTable>();
+        synchronized (tables) {
+            tables.forEach((group, table) -> backup.put(group, table.copy()));
+        }
+        return () -> {
+            synchronized (tables) {
+                tables.clear();
+                tables.putAll(backup);
+            }
+        };
     }
 
     private MemoryTable primarysTable() {
