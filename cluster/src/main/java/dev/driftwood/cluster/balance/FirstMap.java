@@ -32,8 +32,8 @@ public final class FirstMap {
         // Nothing exists yet, so whatever the planner would still move is simply founded in its new place.
         List<Group> changes = draft.changes();
         while (true) {
-            changes.forEach(group -> draft.put(
-                    new Group(group.id(), group.wanted(), 0, List.of(), group.wanted(), group.preferredLeader())));
+            changes.forEach(group -> draft.put(new Group(
+                    group.id(), false, group.wanted(), 0, List.of(), group.wanted(), group.preferredLeader())));
             var map = new ClusterMap(cluster, 1, founders, shards, draft.groups());
             changes = Planner.plan(map, Set.of());
             if (changes.isEmpty()) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * Where a consensus group's replicas are, and where they should be. The group's own log is the truth about the first:
  * the map only repeats its leader's last report. Lists of nodes are sorted.
  *
+ * @param isChild whether it was split off another, and so began with a state
  * @param voters as last reported
  * @param votersIndex the place in the group's log of the membership that was reported. While it is 0, the voters are
  *     the group's founders
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  */
 public record Group(
         GroupId id,
+        boolean isChild,
         List<NodeId> voters,
         long votersIndex,
         List<NodeId> joining,
@@ -31,7 +33,15 @@ public record Group(
 
     /** A new group, to be led by the first of its founders. */
     public static Group founded(GroupId id, List<NodeId> founders) {
-        return new Group(id, founders, 0, List.of(), founders, founders.getFirst());
+        return new Group(id, false, founders, 0, List.of(), founders, founders.getFirst());
+    }
+
+    /**
+     * Whether it is known to have committed entries, so that an empty replica must not lead it. The other voters see to that,
+     * unless they are empty too, as when every disk is older than the map.
+     */
+    public boolean hasHistory() {
+        return isChild || votersIndex > 0;
     }
 
     public boolean isMoving() {
@@ -51,13 +61,14 @@ public record Group(
 
     public Group withWanted(List<NodeId> nodes, NodeId leader) {
         var newcomers = Stream.concat(joining.stream(), nodes.stream()).filter(node -> !voters.contains(node));
-        return new Group(id, voters, votersIndex, newcomers.toList(), nodes, leader);
+        return new Group(id, isChild, voters, votersIndex, newcomers.toList(), nodes, leader);
     }
 
     /** Takes in a leader's report. Nodes that are no longer wanted are let go only once the wanted are the voters. */
     public Group withVoters(List<NodeId> nodes, long index) {
         List<NodeId> pending = sorted(nodes).equals(wanted) ? List.of() : joining;
-        return new Group(id, nodes, index, pending, wanted, preferredLeader).withWanted(wanted, preferredLeader);
+        return new Group(id, isChild, nodes, index, pending, wanted, preferredLeader)
+                .withWanted(wanted, preferredLeader);
     }
 
     private static List<NodeId> sorted(List<NodeId> nodes) {

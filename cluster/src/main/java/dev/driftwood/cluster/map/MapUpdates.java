@@ -44,6 +44,7 @@ public final class MapUpdates {
             if (!base.group(group.id()).equals(Optional.of(group))) {
                 update.addGroups(GroupEntry.newBuilder()
                         .setGroup(group.id().value())
+                        .setIsChild(group.isChild())
                         .addAllVoters(places.of(group.voters()))
                         .setVotersIndex(group.votersIndex())
                         .addAllJoining(places.of(group.joining()))
@@ -83,6 +84,7 @@ public final class MapUpdates {
         for (GroupEntry entry : update.getGroupsList()) {
             var group = new Group(
                     GroupId.of(entry.getGroup()),
+                    entry.getIsChild(),
                     entry.getVotersList().stream().map(nodes::get).toList(),
                     entry.getVotersIndex(),
                     entry.getJoiningList().stream().map(nodes::get).toList(),

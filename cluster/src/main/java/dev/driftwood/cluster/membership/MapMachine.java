@@ -190,7 +190,7 @@ public final class MapMachine implements Machine {
                 voters.contains(parent.get().preferredLeader()) ? parent.get().preferredLeader() : voters.getFirst();
         return map.with(
                 new Shard(child, split.getFirstHash()),
-                new Group(child, voters, split.getChild().getIndex(), List.of(), voters, leader));
+                new Group(child, true, voters, split.getChild().getIndex(), List.of(), voters, leader));
     }
 
     private static void require(boolean condition, Refusal otherwise) throws Refused {

@@ -228,7 +228,8 @@ final class TestCluster implements AutoCloseable {
         var groups = new ArrayList<>(List.of(plan));
         for (Split split : splits) {
             shards.add(new Shard(split.child(), split.range().first()));
-            groups.add(Group.founded(split.child(), List.copyOf(split.founders().voters())));
+            List<NodeId> founders = List.copyOf(split.founders().voters());
+            groups.add(new Group(split.child(), true, founders, 0, List.of(), founders, founders.getFirst()));
         }
         groups.addAll(bystanders);
         var map = new ClusterMap(1, ++epoch, members, shards, groups);

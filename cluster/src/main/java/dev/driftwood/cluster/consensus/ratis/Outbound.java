@@ -133,7 +133,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         Standing own = standing();
-        if (!own.guardElection() || !own.maySupport(RatisTerms.position(request.getCandidateLastEntry()))) {
+        if (!own.guardElection()
+                || own.lacksHistory()
+                || !own.maySupport(RatisTerms.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
         if (!host.reserve().hasRoomToLead()) {

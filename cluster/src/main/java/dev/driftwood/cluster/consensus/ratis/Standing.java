@@ -58,6 +58,16 @@ final class Standing {
                 && host.witnesses().awaitVouchedFor();
     }
 
+    /** Whether it is empty, though its group {@linkplain Group#hasHistory is not}. */
+    boolean lacksHistory() {
+        return end().index() < 0
+                && host.maps()
+                        .current()
+                        .group(folder.group())
+                        .filter(Group::hasHistory)
+                        .isPresent();
+    }
+
     boolean isCleared() {
         return host.witnesses().isCleared(folder.group());
     }

@@ -143,7 +143,8 @@ public final class Replicas implements AutoCloseable {
         List<NodeId> founders = host.maps()
                 .current()
                 .group(folder.group())
-                .map(Group::voters)
+                // A sole voter would lead without asking for votes.
+                .map(group -> group.hasHistory() && group.voters().size() == 1 ? List.<NodeId>of() : group.voters())
                 .or(() -> unmappedSplits()
                         .filter(split -> split.child().equals(folder.group()))
                         .findAny()

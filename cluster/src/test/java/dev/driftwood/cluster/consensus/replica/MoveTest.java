@@ -65,7 +65,7 @@ class MoveTest {
 
     private static Optional<Move> next(String voters, String listeners, String reported, String wanted, String dead) {
         var plan = new Group(
-                GroupId.MAP, List.copyOf(nodes(reported)), 1, List.of(), List.copyOf(nodes(wanted)), node('a'));
+                GroupId.MAP, false, List.copyOf(nodes(reported)), 1, List.of(), List.copyOf(nodes(wanted)), node('a'));
         return Move.next(new Roster(1, nodes(voters), nodes(listeners)), plan, nodes(dead)::contains);
     }
 
