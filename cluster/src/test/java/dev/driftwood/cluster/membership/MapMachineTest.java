@@ -56,6 +56,26 @@ class MapMachineTest {
     }
 
     @Test
+    void aChildHasAHistoryThoughItsVotersHaveNeverChanged() {
+        var parent = first.shards().getFirst().id();
+        var split = MapCommand.newBuilder();
+        split.getReportBuilder()
+                .addSplitsBuilder()
+                .setParent(parent.value())
+                .setFirstHash(first.rangeOf(parent).orElseThrow().upperHalf().first())
+                .getChildBuilder()
+                .setGroup(99)
+                .addNodes(s0.id().toString());
+
+        cluster.apply(split);
+
+        assertThat(cluster.map().groups())
+                .filteredOn(Group::hasHistory)
+                .map(group -> group.id().value())
+                .containsExactly(99);
+    }
+
+    @Test
     void aLateJoinCannotOustTheDiskThatCameAfterIt() {
         Member late = Members.withNewDisk(s0);
         Member current = Members.withNewDisk(late);
