@@ -359,6 +359,21 @@ static void put_a_stale_read_under_a_lock_of_the_sdk(void) {
   dw_put("b/data", text, sizeof text, NULL);
 }
 
+static void cut_into_new_objects(void) {
+  char text[3];
+  dw_object object = dw_open("b/data");
+  let_another_write();
+  CHECK(dw_write_if("b/first", "", 0, DW_IF_ABSENT, NULL));
+  dw_read(object, 0, text, sizeof text);
+  CHECK(dw_write_if("b/out", text, sizeof text, DW_IF_ABSENT, NULL));
+  dw_put("b/copy", text, sizeof text, NULL);
+}
+
+static void cut_and_remove_the_first_name(void) {
+  cut_into_new_objects();
+  dw_delete("b/first");
+}
+
 static void edit_own_writes_however_they_were_read(void) {
   char text[3];
   put("/b/data", "one");
@@ -718,7 +733,8 @@ int main(int argc, char **argv) {
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
-               CASE(fail_after_a_report_of_a_new_database), CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name),
+               CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

@@ -200,22 +200,29 @@ final class SdkCalls {
     }
 
     private static long write(Environment environment, Arguments call, Optional<String> type) {
-        Condition condition = condition(call.i64(4));
+        Condition asked = condition(call.i64(4));
+        boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(key(environment, call, 0), asked);
+        Condition condition = mayOnlyCreate ? new Condition.IfAbsent() : asked;
         boolean isUnseen = call.u32(5) == NOWHERE && condition instanceof Condition.Always;
-        return mutate(
+        long result = mutate(
                 environment,
                 call,
                 call.u32(5),
                 (key, bytes) -> new Effect.Write(key, bytes, condition, type, isUnseen && !environment.hasOpen(key)),
                 (key, _) -> {
                     environment.reads.forget(key);
-                    if (condition instanceof Condition.IfAbsent) {
+                    if (asked instanceof Condition.IfAbsent) {
                         environment.locks.take(key);
                     }
                 });
+        if (result == CONDITION_FAILED && asked instanceof Condition.Always) {
+            throw environment.staleReads.conflict();
+        }
+        return result;
     }
 
     static long append(Environment environment, Arguments call) {
+        environment.staleReads.beforeChanging(key(environment, call, 0));
         return mutate(
                 environment,
                 call,
@@ -264,7 +271,6 @@ final class SdkCalls {
         String key = key(environment, call, 0);
         MemorySegment bytes = environment.memory.bytes(call.u32(2), call.u32(3));
         Struct info = environment.memory.struct(infoAddress, INFO_BYTES);
-        environment.staleReads.beforeChanging(key);
         Answer answer = environment.effects.mutate(
                 bytes.byteSize(), () -> kind.apply(key, ByteString.copyFrom(bytes.asByteBuffer())));
         if (answer instanceof Answer.Written written) {

@@ -1,6 +1,7 @@
 package dev.driftwood.continuation.host;
 
 import dev.driftwood.continuation.Answer;
+import dev.driftwood.continuation.Condition;
 import dev.driftwood.continuation.Effect;
 import dev.driftwood.continuation.wire.StaleReadsState;
 import dev.driftwood.continuation.wire.StaleReadsState.Suspect;
@@ -66,7 +67,7 @@ final class StaleReads {
         put(Suspect.newBuilder().setKey(pin.key()).setVersion(pin.version()).build());
     }
 
-    /** Before a deletion, or a write of the SDK's. */
+    /** Before a deletion, or an append of the SDK's. */
     void beforeChanging(String key) {
         if (isStaleFor(key)) {
             throw conflict();
@@ -84,6 +85,18 @@ final class StaleReads {
         }
         hasSaved = true;
         return !isOwn;
+    }
+
+    /** The same before a write of the SDK's. */
+    boolean mayOnlyCreate(String key, Condition condition) {
+        if (!isStaleFor(key)) {
+            return false;
+        }
+        if (isLocking || key.equals(staleKey) || condition instanceof Condition.IfVersion) {
+            throw conflict();
+        }
+        hasSaved = true;
+        return true;
     }
 
     Interruption.Failure conflict() {

@@ -119,6 +119,34 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    void theSdkMayCreateObjectsFromTheVersionThatItOpened() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("cut_into_new_objects")).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(List.of(textOf("b/out"), textOf("b/copy"))).containsOnly("old");
+    }
+
+    @Test
+    void butItOverwritesNothingWithThat() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+        objects.put("b/copy", "kept".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("cut_into_new_objects"))
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo("conflict"));
+        assertThat(textOf("b/copy")).isEqualTo("kept");
+    }
+
+    @Test
+    void andItFailsIfANameThatItHadCreatedThenShowsItselfToBeALock() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("cut_and_remove_the_first_name"))
+                .isInstanceOfSatisfying(
+                        Failed.class, failed -> assertThat(failed.code()).isEqualTo("conflict"));
+    }
+
+    @Test
     void aDatabasesJournalMayBeWrittenOverUnreadInEachTransaction() {
         objects.put("b/db", ("SQLite format 3\0" + " ".repeat(4080)).getBytes(UTF_8));
 
