@@ -406,6 +406,12 @@ static dw_bytes print_half_a_character(size_t index, void *text) {
 
 static void print_across_tasks(void) { dw_fork(2, print_half_a_character, "\xC3\xA9"); }
 
+static void replace_an_object_that_hides_a_folder(void) {
+  put("/b/photo", "old"), put("/b/photo/draft", "small"), put("new", "new");
+  CHECK(rename("/b/photo/draft", "/b/photo/small") == 0);
+  CHECK(rename("new", "/b/photo") == 0);
+}
+
 static void take_a_folders_name(void) {
   CHECK(mkdir("/b/made", 0777) == 0);
   FAILS(open("/b/made", O_WRONLY | O_CREAT | O_EXCL), EEXIST);
@@ -733,7 +739,7 @@ int main(int argc, char **argv) {
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
-               CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name),
+               CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};

@@ -343,10 +343,13 @@ final class BucketFileSystem implements FileSystem {
         return isKnownFolder(name) || environment.lookUps.isFolder(name);
     }
 
-    /** Whether it is a folder, as far as that shows without a listing. */
+    /** Whether it is a folder, as far as that shows without a listing. An object of the same name hides it, as from {@link #stat}. */
     private boolean isMadeFolder(String name, @Nullable Inode concerned) {
-        return isKnownFolder(name)
-                || environment.lookUps.stat(name + "/", concerned).ifPermitted() != null;
+        return (isKnownFolder(name) || isStored(name + "/", concerned)) && !isStored(name, concerned);
+    }
+
+    private boolean isStored(String key, @Nullable Inode concerned) {
+        return environment.lookUps.stat(key, concerned).ifPermitted() != null;
     }
 
     /** Without asking the store. */

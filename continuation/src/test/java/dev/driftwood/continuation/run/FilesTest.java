@@ -150,6 +150,14 @@ class FilesTest {
     }
 
     @Test
+    void anObjectThatHasAFoldersNameAlreadyCanBeReplacedByARename() {
+        Result result = run("replace_an_object_that_hides_a_folder");
+
+        assertThat(Runs.stdout(result)).isEmpty();
+        assertThat(writtenKeys(result)).containsExactly("b/photo", "b/photo/small", "b/photo");
+    }
+
+    @Test
     void tasksSeeTheirParentsFilesAndMayWriteOnlyToTheirOwnCopyOfTheScratchFolder() {
         Result result = run("fork_after_closing");
 
