@@ -15,7 +15,7 @@ They have the same one. Such a write is made on the condition of absence, and is
 
 ## Test
 
-`ConcurrentFilesTest.theSdkMayCreateObjectsFromTheVersionThatItOpened`. The two tests after it guard the other side.
+`ConcurrentFilesTest.theSdkMayCreateObjectsFromTheVersionThatItOpened` failed without the fix. The two tests after it guard the other side.
 
 ## Cost
 

@@ -21,3 +21,8 @@ Five new cases of `ConcurrentFilesTest.anEditOfWhatAnotherHasReplacedIsAConflict
 A continuation and a task's ending have some 20 more bytes for each object that was read, and both formats have changed. A write with the SDK's condition of absence counts as a lock, so a program that makes one, then reads an object that it had opened
 before and that another has since replaced, and then writes, now fails as `conflict`. A task's read of a newer version does not make up for its parent's of an older one, unless the parent has taken its lock again.
 As after any failure, a lock that is not a folder `NAME.lock` then stays.
+
+## What was tried against it
+
+A tester ran eleven counters on three nodes, read through tasks, the SDK and views, under three kinds of lock. Six had lost updates before the fix, and none did after it. Three correct programs newly failed as `conflict`. One only created objects, which
+[entry 1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) mends. The other two are the costs above, and remain: a look before a lock with the real read in tasks (13 of 24 calls), and a loop of conditional writes on an object that was opened before a marker was created (10 of 24).

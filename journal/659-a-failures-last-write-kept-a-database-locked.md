@@ -19,3 +19,7 @@ A failed invocation that has made an intent saves its last write in the ordinary
 ## Cost
 
 Two more commits for such a failure.
+
+## What was tried against it
+
+A tester ran the first case again on three nodes, and the lock was released 3 times of 3. No fault was tried.

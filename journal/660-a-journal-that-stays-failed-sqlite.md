@@ -19,3 +19,7 @@ Taking a database's lock forgets what was read of its journal. SQLite carries no
 ## Cost
 
 None.
+
+## What was tried against it
+
+A tester ran the first case again on three nodes. All 30 calls succeeded in each of the three modes.

@@ -19,3 +19,7 @@ It travels as bytes, and is decoded once, with the parent's.
 ## Cost
 
 The format of a task's ending has changed. What tasks log is still decoded task by task.
+
+## What was tried against it
+
+A tester ran the first case again on three nodes, with UTF-8 and with Latin-1. The fork gave what the loop gave.

@@ -21,3 +21,7 @@ They look the folder's object up too, and fail with `EEXIST` and `EISDIR`.
 ## Cost
 
 One more look-up for each such call, which needs one more shard to be up.
+
+## What was tried against it
+
+A tester ran the first case again, and tried keys of the greatest length. Both passed. A rename onto an object that has a folder's name already had stopped working: see [entry 1021](1021-an-object-beside-a-folder-could-not-be-replaced.md).
