@@ -43,6 +43,9 @@ final class Inode {
     /** Since its last change it has been synced, or its own lock is being released. SQLite does neither in mid-transaction. */
     boolean isSettled;
 
+    /** It is an edit of a missing object, and saving it has shown that there is one now. */
+    boolean wasCreatedMeanwhile;
+
     FileTime modified;
     FileTime accessed;
 
@@ -73,6 +76,7 @@ final class Inode {
         firstSize = state.getFirstSize();
         isDatabase = state.getDatabase();
         isSettled = state.getSettled();
+        wasCreatedMeanwhile = state.getCreatedMeanwhile();
         locksAtChange = state.getLocksAtChange();
         replacedVersion = state.getReplacedVersion();
         wasPinnedBeforeLock = state.getPinnedBeforeLock();
@@ -102,6 +106,7 @@ final class Inode {
                 .setFirstSize(firstSize)
                 .setDatabase(isDatabase)
                 .setSettled(isSettled)
+                .setCreatedMeanwhile(wasCreatedMeanwhile)
                 .setLocksAtChange(locksAtChange)
                 .setReplacedVersion(replacedVersion)
                 .setPinnedBeforeLock(wasPinnedBeforeLock)
@@ -147,6 +152,15 @@ final class Inode {
 
     boolean isEditOfAnObject() {
         return isEdited() && Objects.requireNonNull(pin).version() > 0;
+    }
+
+    boolean isEditOfNothing() {
+        return isEdited() && !isExclusive && !isEditOfAnObject();
+    }
+
+    /** It was an edit of nothing, and becomes one of that version, which is empty. */
+    void editEmpty(long version) {
+        pin = new Pin(name, version, 0);
     }
 
     boolean isAppending() {
@@ -408,7 +422,7 @@ final class Inode {
         }
         Pin base = pin(environment);
         if (isLinked) {
-            environment.reads.requireCurrent(name, base.version());
+            environment.reads.requireCurrent(base);
         }
         long storedBytes = Math.min(base.size(), keptBytes);
         environment.inodes.requireRoom(this, Math.max(storedBytes + draft.size(), leastSize));

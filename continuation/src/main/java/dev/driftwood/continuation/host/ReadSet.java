@@ -113,8 +113,16 @@ final class ReadSet {
         read.setVersion(task.getVersion()).setUnderLock(read.getUnderLock() || task.getUnderLock());
     }
 
-    /** Before that version is changed in place. */
-    void requireCurrent(String key, long version) {
+    /** Before that version is changed in place. One who is locked out of a new file may have created it, by opening it. */
+    void requireCurrent(Pin base) {
+        ReadState.Builder read = find(base.key());
+        if (read != null && read.getVersion() == 0 && base.size() == 0 && environment.locks.holdsAny()) {
+            read.setVersion(base.version());
+        }
+        requireCurrent(base.key(), base.version());
+    }
+
+    private void requireCurrent(String key, long version) {
         ReadState.Builder read = find(key);
         if (read != null && !isCurrent(read, version)) {
             throw WriteBehind.conflict(key, "changed");

@@ -172,12 +172,20 @@ final class WriteBehind {
     }
 
     private void save(Inode inode, boolean isItsLastUse) {
+        if (inode.wasCreatedMeanwhile) {
+            requireStillEmpty(inode);
+        }
         boolean isUnseen = isItsLastUse
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
         boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(inode);
         Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen, mayOnlyCreate));
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
+            if (!mayOnlyCreate && inode.isEditOfNothing() && environment.locks.holdsAny()) {
+                inode.wasCreatedMeanwhile = true;
+                save(inode, isItsLastUse);
+                return;
+            }
             throw mayOnlyCreate
                     ? environment.staleReads.conflict()
                     : conflict(inode.name, inode.isExclusive ? "created" : "changed");
@@ -200,6 +208,16 @@ final class WriteBehind {
             inode.forgetChanges();
         }
         environment.inodes.dropIfUnused(inode);
+    }
+
+    /** Those who are locked out of a new file may still create it, by opening it. That changes nothing that the lock's holder has read. */
+    private void requireStillEmpty(Inode inode) {
+        Answer latest = environment.effects.attempt(new Effect.Stat(inode.name));
+        inode.wasCreatedMeanwhile = false;
+        if (!(latest instanceof Answer.Found found) || found.size() > 0) {
+            throw conflict(inode.name, "changed");
+        }
+        inode.editEmpty(found.version());
     }
 
     private void deleteRenamed() {

@@ -20,9 +20,12 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Debian's SQLite, unchanged, on the JVM engine. Its virtual machine is one function, which has to be split. */
 class SqliteTest {
@@ -130,6 +133,36 @@ class SqliteTest {
 
         assertThat(stdout(run(DATABASE, "update t set n = n + 1; select n from t; pragma integrity_check")))
                 .isEqualTo("1\nok\n");
+    }
+
+    /** The reader runs before each of the writer's effects in turn. Opening a missing database creates it, even without its lock. */
+    @ParameterizedTest
+    @ValueSource(strings = {"full", "off"})
+    void aReaderOfANewDatabaseNeverFailsItsWriter(String synchronous) {
+        int effects = Integer.MAX_VALUE;
+        for (int turn = 0; turn < effects; turn++) {
+            String first = "/data/first" + turn;
+            String second = "/data/second" + turn;
+            String sql = ("attach '%s' as b; pragma b.synchronous = %s; begin immediate; create table t(n);"
+                            + " create table b.u(n); insert into u values (1); commit")
+                    .formatted(second, synchronous);
+            int readersTurn = turn;
+            var performed = new AtomicInteger();
+            Outcome outcome = LocalRunner.onGuestThread(() -> {
+                Step step = sqlite.start(inputs(first, sql), Limits.DEFAULT, Supervisor.UNBOUNDED);
+                while (step instanceof Step.Yielded(var effect, var rest)) {
+                    if (performed.getAndIncrement() == readersTurn) {
+                        var _ = runWithinData(second, "pragma busy_timeout = 0; select * from u");
+                    }
+                    step = rest.resume(objects.answer(effect));
+                }
+                return ((Step.Finished) step).outcome();
+            });
+            effects = performed.get();
+
+            assertThat(outcome).as("with a reader before effect %d", turn).isInstanceOf(Outcome.Succeeded.class);
+            assertThat(runWithinData(second, "select * from u")).isEqualTo(new Outcome.Succeeded("1\n", ""));
+        }
     }
 
     private Result run(String database, String sql) {
