@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p><b>Why it loses no event.</b> It reads the outbox <em>first</em> and the catalog second, and its commands touch only the
  * events that it read. A trigger that this catalog lacks has been deleted, or was made after those writes began.
+ * One that has been replaced since {@linkplain Trigger#covers remembers} its earlier prefixes.
  */
 final class OutboxUpkeep {
     private static final Logger log = LoggerFactory.getLogger(OutboxUpkeep.class);
@@ -101,7 +102,7 @@ final class OutboxUpkeep {
             var match = OutboxCommand.Match.newBuilder();
             for (Event event : batch) {
                 List<Long> matching = triggers.stream()
-                        .filter(trigger -> event.getObject().startsWith(trigger.prefix()))
+                        .filter(trigger -> trigger.covers(event))
                         .map(Trigger::id)
                         .toList();
                 match.putBySerial(

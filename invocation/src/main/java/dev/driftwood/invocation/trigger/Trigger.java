@@ -9,8 +9,10 @@ import dev.driftwood.invocation.wire.TriggerDefinition;
 import dev.driftwood.store.catalog.Section.Entry;
 import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Subscription;
+import dev.driftwood.store.wire.Subscription.FormerPrefix;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +23,7 @@ import java.util.regex.Pattern;
  * @param id of its subscription. It stays when the trigger is replaced, and so does the backlog
  * @param arguments JSON in which braces and letters are not escaped, with placeholders in its strings
  * @param accessKey the key that made it, unless the cluster's owner did
+ * @param formerPrefixes those that it had before it was replaced
  */
 public record Trigger(
         String name,
@@ -29,9 +32,24 @@ public record Trigger(
         String function,
         String arguments,
         Optional<String> accessKey,
-        Instant modified) {
+        Instant modified,
+        List<FormerPrefix> formerPrefixes) {
+    /** A replacement takes longer than this to return, so writers' clocks may be this far ahead at no cost. */
+    private static final long CLOCK_ALLOWANCE_MILLIS = 2000;
+
     /** Outside a string, none of these is valid JSON. */
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(object|key|version)}");
+
+    Trigger(
+            String name,
+            long id,
+            String prefix,
+            String function,
+            String arguments,
+            Optional<String> accessKey,
+            Instant modified) {
+        this(name, id, prefix, function, arguments, accessKey, modified, List.of());
+    }
 
     static Trigger of(Entry<Subscription> entry) {
         try {
@@ -43,10 +61,19 @@ public record Trigger(
                     definition.getFunction(),
                     definition.getArguments(),
                     Optional.of(definition.getAccessKey()).filter(key -> !key.isEmpty()),
-                    entry.modified());
+                    entry.modified(),
+                    entry.value().getFormerPrefixesList());
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the trigger " + entry.value().getName() + " is malformed", e);
         }
+    }
+
+    /** For an unmatched event. Its writer was cut off, so only clocks can tell whether it came before a replacement. */
+    boolean covers(Event event) {
+        return event.getObject().startsWith(prefix)
+                || formerPrefixes.stream()
+                        .anyMatch(former -> event.getObject().startsWith(former.getPrefix())
+                                && event.getWrittenMillis() <= former.getReplacedMillis() + CLOCK_ALLOWANCE_MILLIS);
     }
 
     /**

@@ -9,13 +9,16 @@ import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Subscription;
+import dev.driftwood.store.wire.Subscription.FormerPrefix;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Makes, finds and deletes triggers. Methods throw a {@code StoreException} if too little of the cluster can be reached.
@@ -28,6 +31,9 @@ public final class TriggerCatalog {
 
     /** So that no one key can use up the cluster's. The owner has no such limit. */
     public static final int MAX_TRIGGERS_OF_A_KEY = 32;
+
+    /** Four of these leave half of a segment to the owner. */
+    private static final int MAX_ENTRY_BYTES = 16_000;
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(8);
@@ -88,11 +94,26 @@ public final class TriggerCatalog {
                         .setArguments(draft.arguments())
                         .setAccessKey(draft.accessKey().orElse(""))
                         .build()
-                        .toByteString())
-                .build();
+                        .toByteString());
+        old.ifPresent(replaced -> keepPrefixesOf(replaced, subscription, transaction.now()));
         removeAllBut(slot, name, transaction);
-        long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription);
-        return new PutResult.Saved(Trigger.of(new Entry<>(slot.get(), subscription, revision, transaction.now())));
+        long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription.build());
+        return new PutResult.Saved(
+                Trigger.of(new Entry<>(slot.get(), subscription.build(), revision, transaction.now())));
+    }
+
+    /** Those that the new prefix covers are not needed. The oldest make room. */
+    private static void keepPrefixesOf(Trigger replaced, Subscription.Builder next, Instant now) {
+        var last = FormerPrefix.newBuilder()
+                .setPrefix(replaced.prefix())
+                .setReplacedMillis(now.toEpochMilli())
+                .build();
+        Stream.concat(replaced.formerPrefixes().stream(), Stream.of(last))
+                .filter(former -> !former.getPrefix().startsWith(next.getPrefix()))
+                .forEach(next::addFormerPrefixes);
+        while (next.getFormerPrefixesCount() > 0 && next.build().getSerializedSize() > MAX_ENTRY_BYTES) {
+            next.removeFormerPrefixes(0);
+        }
     }
 
     private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {

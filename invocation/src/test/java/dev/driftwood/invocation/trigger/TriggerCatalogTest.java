@@ -16,7 +16,10 @@ import dev.driftwood.store.catalog.Section;
 import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Subscriptions;
+import dev.driftwood.store.wire.Event;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -95,6 +98,53 @@ class TriggerCatalogTest {
                 .isTrue();
 
         assertThat(triggers.list()).isEmpty();
+    }
+
+    @Test
+    void aWriteThatIsMatchedLateIsCoveredByThePrefixThatWasInForce() {
+        Trigger first = moveTo("box/first/");
+        moveTo("box/second/");
+        moveTo("box/third/");
+        Trigger last = moveTo("box/third/");
+
+        assertThat(last.covers(written("box/first/key", first.modified()))).isTrue();
+        assertThat(last.covers(written("box/second/key", first.modified()))).isTrue();
+        assertThat(last.covers(written("box/other/key", first.modified()))).isFalse();
+        assertThat(last.covers(written("box/first/key", last.modified().plusSeconds(3))))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "With a wrong clock, changing a trigger's prefix during a cut can miss writes",
+            with = "it is covered")
+    void soIsOneWhoseWritersClockIsAhead() {
+        Trigger first = moveTo("box/first/");
+
+        assertThat(moveTo("box/second/")
+                        .covers(written("box/first/key", first.modified().plusSeconds(3600))))
+                .as("it is covered")
+                .isTrue();
+    }
+
+    @Test
+    void formerPrefixesAreBounded() {
+        IntStream.range(0, 40).forEach(i -> moveTo("box/" + i + "x".repeat(1000)));
+
+        assertThat(triggers.list().getFirst().formerPrefixes()).hasSizeBetween(10, 15);
+    }
+
+    private Trigger moveTo(String prefix) {
+        var draft = new Draft(prefix, "f", "{}", Optional.empty());
+        change(transaction -> triggers.put(transaction, "moved", draft, _ -> true));
+        return triggers.list().getFirst();
+    }
+
+    private static Event written(String object, Instant at) {
+        return Event.newBuilder()
+                .setObject(object)
+                .setWrittenMillis(at.toEpochMilli())
+                .build();
     }
 
     private void loseAndMakeAgain(String name) {
