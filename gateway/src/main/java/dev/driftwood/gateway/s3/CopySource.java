@@ -8,8 +8,6 @@ import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
-import dev.driftwood.store.object.WriteResult;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -55,10 +53,10 @@ final class CopySource {
         return new Slice(object, first, last - first + 1);
     }
 
-    static Response result(String root, WriteResult.Written written) {
+    static Response result(String root, Copies.Copied copied) {
         return XmlDocument.of(root)
-                .add("LastModified", Instant.now())
-                .add("ETag", EntityTags.quote(written.etag()))
+                .add("LastModified", copied.modified())
+                .add("ETag", EntityTags.quote(copied.written().etag()))
                 .toResponse();
     }
 }

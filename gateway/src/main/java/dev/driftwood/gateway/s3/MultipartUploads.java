@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -55,6 +54,7 @@ final class MultipartUploads {
 
     private final Storage storage;
     private final Staging staging;
+    private final Copies copies;
 
     /** By the upload's id. Each has a request under way, which bounds them. */
     private final Map<String, CompletableFuture<Void>> completing = new ConcurrentHashMap<>();
@@ -65,6 +65,7 @@ final class MultipartUploads {
     MultipartUploads(Storage storage, Staging staging) {
         this.storage = storage;
         this.staging = staging;
+        this.copies = new Copies(storage);
     }
 
     Response create(ObjectName name, Request request, Caller caller) throws RequestFailure {
@@ -85,10 +86,9 @@ final class MultipartUploads {
 
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
         ObjectName part = partName(name, request, caller);
-        List<Slice> source = List.of(CopySource.open(storage, request));
+        Slice source = CopySource.open(storage, request);
         return CopySource.result(
-                "CopyPartResult",
-                storage.join(new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source, UnaryOperator.identity()));
+                "CopyPartResult", copies.copy(request, new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source));
     }
 
     Response complete(ObjectName name, Request request, Caller caller) throws IOException {

@@ -10,17 +10,17 @@ import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.PutRequest;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
-import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Makes a new version of an object, from a request's body or from another object. */
 final class Writes {
     static final String DIRECTIVE = "x-amz-metadata-directive";
 
     private final Storage storage;
+    private final Copies copies;
 
     Writes(Storage storage) {
         this.storage = storage;
+        this.copies = new Copies(storage);
     }
 
     Response put(ObjectName name, Request request, Caller caller) throws IOException {
@@ -42,8 +42,7 @@ final class Writes {
             case "REPLACE" -> ObjectHeaders.toMetadata(request);
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
-        WriteResult.Written written =
-                storage.join(new PutRequest(name, metadata, condition), List.of(source), UnaryOperator.identity());
-        return ObjectHeaders.describe(CopySource.result("CopyObjectResult", written), written);
+        Copies.Copied copied = copies.copy(request, new PutRequest(name, metadata, condition), source);
+        return ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
     }
 }

@@ -72,6 +72,7 @@ class WaitingWritesTest {
             _ -> !this.looksDown);
     private final MultipartUploads uploads =
             new MultipartUploads(storage, new Staging(storage.store(), InstantSource.system()));
+    private final Writes writes = new Writes(storage);
     private final AtomicInteger puts = new AtomicInteger();
     private volatile boolean arePutsSlow;
     private HttpServer server;
@@ -118,18 +119,65 @@ class WaitingWritesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"one, 1", "another, 2"})
+    void aCopyThatIsSentAgainGetsTheResultOfTheFirst(String secondCall, int copies) throws Exception {
+        arePutsSlow = true;
+        try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            var sends = List.of(clients.submit(() -> copy("one")), clients.submit(() -> copy(secondCall)));
+            Deadline.after(Duration.ofMinutes(1)).await(() -> puts.get() > 0);
+            Deadline.after(Duration.ofSeconds(1)).await(() -> puts.get() > 1);
+            int atOnce = puts.get();
+            arePutsSlow = false;
+
+            assertThat(atOnce).isLessThanOrEqualTo(copies);
+            for (var send : sends) {
+                assertThat(send.get()).contains("CopyObjectResult");
+            }
+            assertThat(puts.get()).isGreaterThanOrEqualTo(copies);
+        }
+    }
+
+    @Test
+    void aCopyReportsTheTimeThatItsObjectHas() throws IOException {
+        assertThat(copy("one")).contains("<LastModified>1970-01-01T00:00:00");
+    }
+
+    private String copy(String call) throws IOException {
+        try (var client = new RawClient(server.address())) {
+            return client.head(
+                            "PUT /box/clip HTTP/1.1",
+                            "x-amz-copy-source: box/source",
+                            "amz-sdk-invocation-id: " + call,
+                            "Content-Length: 0")
+                    .reply()
+                    .body();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A large upload can outlast its client's patience", with = "the client has heard nothing")
+    void aSlowCopyLetsItsClientKnowThatItGoesOn() throws Exception {
+        assertHeardWhileWaiting(
+                "PUT /box/clip HTTP/1.1\r\nHost: node\r\nx-amz-copy-source: box/source\r\nContent-Length: 0\r\n\r\n");
+    }
+
     @Test
     @ExpectedToFail(issue = "A large upload can outlast its client's patience", with = "the client has heard nothing")
     void aSlowCompletionLetsItsClientKnowThatItGoesOn() throws Exception {
+        String body =
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                        .formatted(ETAG);
+        String head = "POST /box/clip?uploadId=%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n"
+                .formatted("0".repeat(64), body.length());
+        assertHeardWhileWaiting(head + body);
+    }
+
+    private void assertHeardWhileWaiting(String request) throws IOException {
         arePutsSlow = true;
         try (var client =
                 new Socket(server.address().getAddress(), server.address().getPort())) {
-            String body =
-                    "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
-                            .formatted(ETAG);
-            String head = "POST /box/clip?uploadId=%s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n"
-                    .formatted("0".repeat(64), body.length());
-            client.getOutputStream().write((head + body).getBytes(StandardCharsets.UTF_8));
+            client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
             client.setSoTimeout(5000);
 
             assertThatCode(client.getInputStream()::read)
@@ -268,8 +316,8 @@ class WaitingWritesTest {
                 switch (request.method()) {
                     case "PUT" ->
                         request.length() > 0
-                                ? new Writes(storage).put(TARGET, request, Caller.NOBODY)
-                                : new Writes(storage).copy(TARGET, request, Caller.NOBODY);
+                                ? writes.put(TARGET, request, Caller.NOBODY)
+                                : writes.copy(TARGET, request, Caller.NOBODY);
                     case "DELETE" -> uploads.abort(TARGET, request, Caller.NOBODY);
                     default ->
                         request.target().has("delete")

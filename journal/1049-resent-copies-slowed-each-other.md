@@ -1,0 +1,23 @@
+# Resent copies slowed each other down (partly mended)
+
+## How it showed
+
+A tester of clients suspected it, from [the same in completions](664-resent-completions-slowed-each-other.md).
+
+## Cause
+
+A copy answers only when it is saved, and clients wait a minute. Each resend began another copy beside the earlier ones.
+
+## Fix
+
+A send with the same `amz-sdk-invocation-id`, target and source version as one that is under way at that node gets its result. Without that header, two sends may be two calls, and each must make a version.
+
+**Still open:** the silence itself, for the reason given there. So a copy can outlast all of a client's tries, and resends without the header or to other nodes still copy again.
+
+## Test
+
+`WaitingWritesTest.aCopyThatIsSentAgainGetsTheResultOfTheFirst` failed without the fix. `aSlowCopyLetsItsClientKnowThatItGoesOn` is expected to fail.
+
+## Cost
+
+None.
