@@ -157,7 +157,9 @@ export class RenditionSigner {
       .map((option) => `${escape(option)}=${escape(optionText(options[option]))}`);
     if (expires) parameters.push(`expires=${Math.floor(expires.getTime() / 1000)}`);
     parameters.push(`key=${escape(this.#accessKey)}`);
-    const url = `/v1/render/${escape(name)}/${escape(source).replaceAll("%2F", "/")}?${parameters.join("&")}`;
+    // Browsers resolve the segments . and .. before they send a URL, unless their slashes are escaped.
+    const path = /\/\.\.?(\/|$)/.test(source) ? escape(source) : escape(source).replaceAll("%2F", "/");
+    const url = `/v1/render/${escape(name)}/${path}?${parameters.join("&")}`;
     return `${url}&signature=${createHmac("sha256", this.#secretKey).update(url).digest("hex")}`;
   }
 }

@@ -21,6 +21,9 @@ public final class RenditionSigner {
     /** Text that the cluster will not take for a number, a list or any other JSON, and that so needs no quotes. */
     private static final Pattern PLAIN_TEXT = Pattern.compile("(?!true|false|null)[A-Za-z].*", Pattern.DOTALL);
 
+    /** Browsers resolve these before they send a URL, unless their slashes are escaped. */
+    private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?(/|\\z)");
+
     private final String accessKey;
     private final SecretKeySpec secretKey;
 
@@ -45,7 +48,9 @@ public final class RenditionSigner {
 
     private String sign(String function, String source, Map<String, ?> options, String expiry) {
         var url = new StringBuilder("/v1/render/" + UrlEscaping.escape(function) + "/");
-        url.append(UrlEscaping.escape(source).replace("%2F", "/")).append('?');
+        String path = UrlEscaping.escape(source);
+        url.append(DOT_SEGMENT.matcher(source).find() ? path : path.replace("%2F", "/"))
+                .append('?');
         new TreeMap<>(options).forEach((name, value) -> {
             String text =
                     value instanceof String plain && PLAIN_TEXT.matcher(plain).matches()

@@ -50,6 +50,8 @@ final class Router implements Handler {
     /** The slashes before the bucket in {@code /v1/render/FUNCTION/BUCKET/KEY}. */
     private static final int BUCKET_IN_RENDITION_PATH = 4;
 
+    private static final Pattern SLASH = Pattern.compile("/|%2[Ff]");
+
     private final Authenticator authenticator;
     private final HostAddressing addressing;
     private final JsonApi json;
@@ -145,7 +147,7 @@ final class Router implements Handler {
             return Optional.empty();
         }
         int position = api instanceof JsonApi ? BUCKET_IN_RENDITION_PATH : 1;
-        String[] segments = rawPath.split("/", position + 2);
+        String[] segments = SLASH.split(rawPath, position + 2);
         return segments.length > position ? Optional.of(segments[position]) : Optional.empty();
     }
 

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The signature of a URL that lets anybody fetch one rendition.
@@ -30,6 +31,7 @@ public final class RenditionUrl {
     public static final List<String> PARAMETERS = List.of("expires", "key", "signature");
 
     private static final String SIGNATURE = "&signature=";
+    private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?(/|\\z)");
 
     /** What a request's line has room for. */
     private static final int MAX_LENGTH = 8000;
@@ -37,9 +39,10 @@ public final class RenditionUrl {
     private RenditionUrl() {}
 
     /** @param options escaped, each as {@code NAME=VALUE&} */
-    public static String sign(String path, String options, Optional<Instant> expires, Credentials signer)
+    public static String sign(
+            String function, String source, String options, Optional<Instant> expires, Credentials signer)
             throws RequestFailure {
-        String signed = PREFIX + PercentEncoding.encodePath(path) + "?" + options
+        String signed = PREFIX + PercentEncoding.encodePath(function) + "/" + escape(source) + "?" + options
                 + expires.map(time -> "expires=" + time.getEpochSecond() + "&").orElse("")
                 + "key=" + PercentEncoding.encode(signer.accessKey());
         String url = signed + SIGNATURE + signatureOf(signed, signer);
@@ -47,6 +50,11 @@ public final class RenditionUrl {
             throw ErrorCode.REQUEST_TOO_LARGE.because("These arguments are too long for a URL.");
         }
         return url;
+    }
+
+    /** Browsers resolve the segments {@code .} and {@code ..} before they send a URL, unless their slashes are escaped. */
+    private static String escape(String source) {
+        return DOT_SEGMENT.matcher(source).find() ? PercentEncoding.encode(source) : PercentEncoding.encodePath(source);
     }
 
     public static Optional<Instant> expiryOf(Target target) throws RequestFailure {

@@ -80,7 +80,8 @@ public record RenditionEndpoints(
             ObjectName source = ObjectName.parse(arguments.remove("source").asText());
             call.caller().requireRead(source.toString());
             String url = RenditionUrl.sign(
-                    call.variable() + "/" + source,
+                    call.variable(),
+                    source.toString(),
                     RenditionOptions.of(arguments).toQuery(),
                     expires,
                     authenticator.credentialsOf(call.caller()));

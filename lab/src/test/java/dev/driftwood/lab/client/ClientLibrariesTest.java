@@ -23,6 +23,7 @@ import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -193,6 +194,30 @@ class ClientLibrariesTest {
         assertThatThrownBy(() ->
                         cluster.client().url().resolve(widthAsText).toURL().openStream())
                 .hasMessageContaining("code: 400");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"test/a/../b.png", "test/./c.png", "test/.."})
+    void aUrlSurvivesTheResolvingOfDotSegments(String source) throws IOException {
+        var picture = new ByteArrayOutputStream();
+        ImageIO.write(new BufferedImage(40, 20, BufferedImage.TYPE_INT_RGB), "png", picture);
+        cluster.client().put(source, picture.toByteArray()).orThrow();
+        ClusterFile keys = cluster.describe();
+        Map<String, Object> options = Map.of("width", 10);
+
+        String url = new RenditionSigner(keys.accessKey(), keys.secretKey()).sign("thumbnail", source, options);
+
+        assertThat(ImageIO.read(cluster.client().url().resolve(url).normalize().toURL())
+                        .getHeight())
+                .isEqualTo(5);
+        Map<String, Object> job = Map.of(
+                "accessKey", keys.accessKey(), "secretKey", keys.secretKey(), "source", source, "options", options);
+        assertThat(node(Map.of("sign", job))).containsExactly(url);
+        String arguments = "{\"source\": \"%s\", \"width\": 10}".formatted(source);
+        assertThat(cluster.client()
+                        .send("POST", "/v1/functions/thumbnail/urls", BodyPublishers.ofString(arguments))
+                        .text())
+                .contains(url);
     }
 
     /** Every second call is submitted and then awaited. Each ending is a state or an error, and an id or a status. */
