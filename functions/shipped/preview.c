@@ -45,7 +45,7 @@ static preview encode_moving(clip *excerpt, const framing *framing, int quality)
     animation_add(animation, &frame.picture, frame.duration_ms);
   }
   clip_close(excerpt);
-  result.encoded = animation_finish(animation);
+  result.encoded = animation_finish(animation, &result.frames);
   return result;
 }
 

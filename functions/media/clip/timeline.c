@@ -247,8 +247,11 @@ static excerpt *read_piece(timeline *self, sampling sampling, int first, int end
   const piece *piece = piece_at(self, moment_ms(sampling, first));
   excerpt *result = excerpt_new(MAX_EXCERPT_PACKETS, end - first);
   result->end_ms = sampling.at_ms + sampling.length_ms;
-  bool goes_on = seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)),
-                                       time_of(self, piece, moment_ms(sampling, end - 1)));
+  int64_t last_ms = moment_ms(sampling, end - 1);
+  // The clip may end between the last look and the excerpt's end. Only its packets can tell.
+  if (!is_cut_up(self) && result->end_ms > self->declared_ms) last_ms = FFMAX(last_ms, result->end_ms - 1);
+  bool goes_on =
+      seek_and_read_through(self, result, time_of(self, piece, moment_ms(sampling, first)), time_of(self, piece, last_ms));
   int64_t earliest = earliest_frame(result);
   bool is_late = earliest > time_of(self, piece, moment_ms(sampling, first));
   if (self->has_one_edit && !is_cut_up(self) && is_late && (earliest == INT64_MAX || self->has_passed_frames)) {

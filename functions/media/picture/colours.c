@@ -208,6 +208,26 @@ colour_transform *colour_transform_from_adobe_rgb(void) {
   return unless_srgb(self);
 }
 
+colour_transform *colour_transform_from_gamma(double gamma, const double xy[8]) {
+  // Encoders write 2.2 when they mean sRGB.
+  bool has_usual_curve = fabs(gamma - 2.2) < 0.11;
+  colour_transform *self = transform_new(RGB_MODEL);
+  for (int level = 0; level < LEVELS; level++) {
+    set_light(self, level, has_usual_curve ? srgb_light(level / 255.0) : pow(level / 255.0, gamma));
+  }
+  if (xy != NULL) {
+    cmsCIExyYTRIPLE primaries = {{xy[2], xy[3], 1}, {xy[4], xy[5], 1}, {xy[6], xy[7], 1}};
+    cmsHPROFILE profile = cmsCreateRGBProfile(&(cmsCIExyY){xy[0], xy[1], 1}, &primaries, NULL);
+    bool makes_sense = profile != NULL && read_matrix(self, profile);
+    if (profile != NULL) cmsCloseProfile(profile);
+    if (!makes_sense) {
+      free(self);
+      return colour_transform_from_gamma(gamma, NULL);
+    }
+  }
+  return unless_srgb(self);
+}
+
 colour_transform *colour_transform_from_code_points(int primaries, int transfer) {
   colour_transform *self = transform_new(RGB_MODEL);
   for (int level = 0; level < LEVELS; level++) set_light(self, level, light_of(level / 255.0, transfer));

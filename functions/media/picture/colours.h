@@ -18,6 +18,10 @@ colour_transform *colour_transform_from_code_points(int primaries, int transfer)
 
 colour_transform *colour_transform_from_adobe_rgb(void);
 
+// As a PNG without a profile states its colours: light is the level to this power, and `xy` has x and y of white, red,
+// green and blue. Where it is NULL or makes no sense, the primaries are sRGB's.
+colour_transform *colour_transform_from_gamma(double gamma, const double xy[8]);
+
 // Whether its curve is so steep, as a linear or an HDR one is, that samples which were first cut to 8 bits would reach
 // only some of sRGB's levels. A deeper picture must then be converted as it is decoded, by narrow_pixels.
 bool colour_transform_needs_depth(const colour_transform *self);

@@ -38,7 +38,7 @@ decoding *decoding_new(const reader *source, rendition renditions[], int count) 
 
 void decoding_finish(decoding *self) {
   for (output *out = self->outputs; out < self->outputs + self->count; out++) {
-    if (out->animation != NULL) out->rendition->encoded = animation_finish(out->animation);
+    if (out->animation != NULL) out->rendition->encoded = animation_finish(out->animation, &out->rendition->frames);
   }
   colour_transform_free(self->colours);
   free(self);

@@ -21,6 +21,9 @@ typedef struct {
 
 static bool is_needed(const uint8_t *name, uint32_t size) {
   if (name[0] < 'a') return true;
+  if (memcmp(name, "sRGB", 4) == 0) return size == 1;
+  if (memcmp(name, "gAMA", 4) == 0) return size == 4;
+  if (memcmp(name, "cHRM", 4) == 0) return size == 32;
   return size > 0 && (memcmp(name, "tRNS", 4) == 0 || memcmp(name, "iCCP", 4) == 0 || memcmp(name, "eXIf", 4) == 0);
 }
 
@@ -89,9 +92,20 @@ picture_header png_probe(reader *source) {
   return header;
 }
 
+static colour_transform *transform_without_profile(spng_ctx *png, const struct spng_ihdr *stored) {
+  uint8_t intent;
+  double inverse_gamma;
+  if (spng_get_srgb(png, &intent) == SPNG_OK || spng_get_gama(png, &inverse_gamma) != SPNG_OK) return NULL;
+  if (inverse_gamma < 0.1 || inverse_gamma > 10) return NULL;
+  struct spng_chrm c = {0};
+  bool has_primaries = !is_grey(stored) && spng_get_chrm(png, &c) == SPNG_OK;
+  double xy[] = {c.white_point_x, c.white_point_y, c.red_x, c.red_y, c.green_x, c.green_y, c.blue_x, c.blue_y};
+  return colour_transform_from_gamma(1 / inverse_gamma, has_primaries ? xy : NULL);
+}
+
 static colour_transform *transform_of(spng_ctx *png, const struct spng_ihdr *stored) {
   struct spng_iccp iccp;
-  if (spng_get_iccp(png, &iccp) != SPNG_OK) return NULL;
+  if (spng_get_iccp(png, &iccp) != SPNG_OK) return transform_without_profile(png, stored);
   return colour_transform_from_profile((uint8_t *)iccp.profile, iccp.profile_len, is_grey(stored) ? GREY_MODEL : RGB_MODEL);
 }
 

@@ -1,9 +1,11 @@
 #include <driftwood.h>
 #include <math.h>
 #include <stdlib.h>
+#include <string.h>
 #include <webp/encode.h>
 #include <webp/mux.h>
 
+#include "io/bytes.h"
 #include "picture/animation.h"
 #include "picture/encoding.h"
 
@@ -139,10 +141,21 @@ void animation_add(animation *self, picture *frame, int duration_ms) {
   }
 }
 
-buffer animation_finish(animation *self) {
+//   file   RIFF header (12) | chunks
+//   chunk  name (4) | size (4) | data, padded to an even size
+static int count_frames(const WebPData *file) {
+  int frames = 0;
+  for (size_t at = 12; at + 8 <= file->size; at += 8 + (little32(file->bytes + at + 4) + 1) / 2 * 2) {
+    frames += memcmp(file->bytes + at, "ANMF", 4) == 0;
+  }
+  return frames > 0 ? frames : 1;
+}
+
+buffer animation_finish(animation *self, int *frames) {
   WebPData data = {0};
   check_animation(WebPAnimEncoderAdd(self->encoder, NULL, self->elapsed_ms, NULL), self);
   check_animation(WebPAnimEncoderAssemble(self->encoder, &data), self);
+  *frames = count_frames(&data);
   WebPAnimEncoderDelete(self->encoder);
   WebPPictureFree(&self->shown);
   free(self);

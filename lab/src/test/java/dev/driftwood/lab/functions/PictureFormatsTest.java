@@ -9,10 +9,15 @@ import dev.driftwood.lab.host.Folders;
 import dev.driftwood.lab.media.synthesis.Photos;
 import dev.driftwood.lab.media.synthesis.TiledHeic;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,6 +146,44 @@ class PictureFormatsTest {
                 + "/13/6 converted.png s.avif");
         double unconverted = halved("converted.png").likenessDb(halved("photo.png"));
         assertThat(thumbnail("s.avif").likenessDb(halved("photo.png"))).isGreaterThan(Math.max(40, unconverted + 6));
+    }
+
+    /** The samples are 128, 64 and 64. Each chunk is a name and its data in hex. The primaries are those of Display P3. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            gAMA000186a0                                                                      | 188 137 137
+            gAMA0000b18f                                                                      | 128 64 64
+            gAMA00000000                                                                      | 128 64 64
+            sRGB00 gAMA000186a0                                                               | 128 64 64
+            gAMA0000b18f cHRM00007a2600008084000109a000007d000000678400010d8800003a9800001770 | 138 59 62
+            gAMA000186a0 cHRM00007a2600008084000075300000753000007530000075300000753000007530 | 188 137 137
+            """)
+    void aPngWithoutAProfileFollowsItsGammaAndPrimaries(String chunks, String shown) {
+        bench.shell("convert -size 8x8 xc:'#804040' -strip PNG24:plain.png");
+        bench.derive("plain.png", "s.png", png -> {
+            int headerEnd = 33;
+            var file = ByteBuffer.allocate(png.length + 256).put(png, 0, headerEnd);
+            for (String chunk : chunks.split(" ")) {
+                byte[] name = chunk.substring(0, 4).getBytes(StandardCharsets.US_ASCII);
+                byte[] data = HexFormat.of().parseHex(chunk.substring(4));
+                var checksum = new CRC32();
+                checksum.update(name);
+                checksum.update(data);
+                file.putInt(data.length).put(name).put(data).putInt((int) checksum.getValue());
+            }
+            file.put(png, headerEnd, png.length - headerEnd);
+            return Arrays.copyOf(file.array(), file.position());
+        });
+
+        bench.runLikeNative("thumbnail", "'source': 'b/s.png', 'max_side': 8", "out.png");
+
+        String[] levels = bench.shell(
+                        "convert out.png -format '%[fx:round(255*r)] %[fx:round(255*g)] %[fx:round(255*b)]' info:")
+                .split(" ", -1);
+        for (int channel = 0; channel < levels.length; channel++) {
+            assertThat(Integer.parseInt(levels[channel]))
+                    .isCloseTo(Integer.parseInt(shown.split(" ", -1)[channel]), Offset.offset(1));
+        }
     }
 
     @Test

@@ -240,6 +240,30 @@ class PreviewTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3500, 1000, 500", "2100, 2000, 1900", "2100, 1800, 1800"})
+    void itEndsWithItsClipEvenBetweenTwoOfItsFrames(int atMs, int askedMs, int lengthMs) {
+        bench.ffmpeg("-y -f lavfi -i testsrc=s=64x48:r=25:d=4 -pix_fmt yuv420p -c:v libvpx short.webm");
+        String options = "'source': 'b/short.webm', 'max_side': 64, 'fps': 1, 'at_ms': %d, 'length_ms': %d"
+                .formatted(atMs, askedMs);
+
+        var result = bench.runLikeNative("preview", options, "short.webp").result();
+
+        assertThat(result.path("length_ms").asInt()).isEqualTo(lengthMs);
+    }
+
+    @Test
+    void framesThatAreAlikeCountAsTheOneThatTheyBecome() {
+        bench.ffmpeg(
+                "-f lavfi -i \"color=s=64x48:r=10:d=2,format=gray,geq=lum='40+80*floor(N/7)'\" -pix_fmt yuv420p -crf 10 steps.mp4");
+        String options = "'source': 'b/steps.mp4', 'max_side': 64, 'length_ms': 2000, 'fps': 10";
+
+        var result = bench.runLikeNative("preview", options, "steps.webp").result();
+
+        assertThat(bench.shell("webpinfo steps.webp | grep -c Duration:")).isEqualTo("3");
+        assertThat(result.path("frames").asInt()).isEqualTo(3);
+    }
+
     /** The background brightens by two levels a frame, while a dot crosses it. */
     @ParameterizedTest
     @CsvSource({"85, 6", "30, 18"})
