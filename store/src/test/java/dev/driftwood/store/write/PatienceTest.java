@@ -3,6 +3,7 @@ package dev.driftwood.store.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,20 @@ class PatienceTest {
 
         assertThat(Duration.ofNanos(patience.deadline().nanoTime() - first.nanoTime()))
                 .isLessThan(Duration.ofNanos(10_000));
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Uploads that share a thin link can starve one another", with = "a part that still moves")
+    void aPartThatMovesSlowlyIsNotGivenUp() {
+        Patience patience = Patience.forStream(MINUTE);
+        Deadline first = patience.deadline();
+
+        Deadline.after(Duration.ofMillis(1100)).await(() -> false);
+        patience.noteProgress(8 << 20, Duration.ZERO);
+
+        assertThat(patience.deadline().nanoTime() - first.nanoTime())
+                .as("the time that is given back to a part that still moves")
+                .isPositive();
     }
 
     @Test
