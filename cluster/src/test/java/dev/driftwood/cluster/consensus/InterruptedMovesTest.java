@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.Deadline;
@@ -9,6 +10,7 @@ import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.identity.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +152,31 @@ class InterruptedMovesTest {
         assertThat(leader.items()).containsOnly("saved", "after");
     }
 
+    /** Each write reached three of the four voters, and so one of the two that are left. */
+    @Test
+    void aShardThatLosesTwoOfFourVotersIsRevivedWithAllThatItSaved() throws Exception {
+        cluster.want(leader, leaving, staying, newcomer);
+        newcomer.holdsItsFiles = true;
+        cluster.settle();
+
+        theRevivalKeepsWhatOnlyTheNewcomerHas();
+    }
+
+    @Test
+    void aShardIsRevivedFromItsListenerIfThatHasMoreThanTheVoterThatIsLeft() throws Exception {
+        theRevivalKeepsWhatOnlyTheNewcomerHas();
+    }
+
+    @Test
+    void aShardIsNotRevivedWhileANewcomerThatMayHaveMoreIsSilentAndNotNamed() throws Exception {
+        List.of(leader, leaving, newcomer).forEach(Node::stop);
+
+        assertThatThrownBy(() -> staying.groups().revive(Set.of("n0", "n1"), Deadline.after(TestCluster.PATIENCE)))
+                .hasMessageContaining("n3");
+        assertThat(staying.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                .contains(TestCluster.SHARD);
+    }
+
     @Test
     void aShardThatStillHasAMajorityDuringAMoveIsNotRevived() throws Exception {
         leaving.stop();
@@ -157,6 +184,23 @@ class InterruptedMovesTest {
 
         assertThat(staying.groups().revive(Set.of("n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
                 .doesNotContain(TestCluster.SHARD);
+    }
+
+    private void theRevivalKeepsWhatOnlyTheNewcomerHas() throws Exception {
+        Gates.shut(staying.replica().orElseThrow());
+        leader.save("missed");
+        cluster.runUntil(() -> newcomer.localItems().contains("missed"));
+        List.of(leader, leaving, staying).forEach(Node::stop);
+        staying.start();
+
+        assertThat(staying.groups().revive(Set.of("n0", "n1"), Deadline.after(TestCluster.PATIENCE)))
+                .contains(TestCluster.SHARD);
+
+        newcomer.holdsItsFiles = true;
+        cluster.want(staying, newcomer);
+        cluster.settle();
+        staying.save("after");
+        assertThat(staying.items()).containsOnly("saved", "missed", "after");
     }
 
     private void onlyTheLeaverHearsOfTheNextChange() {

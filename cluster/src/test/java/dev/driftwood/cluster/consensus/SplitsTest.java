@@ -163,6 +163,24 @@ class SplitsTest {
     }
 
     @Test
+    void aLastCopyThatSleptThroughASplitIsPreferredToANewcomerThatHasOnlyOneHalf() throws Exception {
+        until(() -> has(
+                c, SHARD, own -> own.context().equals(a.replica().orElseThrow().context())));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        outsider.holdsItsFiles = false;
+        cluster.want(a, c, outsider);
+        cluster.runUntil(() -> hasSplit(outsider));
+
+        reviveFromC();
+
+        cluster.want(c);
+        assertEveryKeyRisesTo(2);
+    }
+
+    @Test
     void aLastCopyThatIsFrozenFinishesItsSplit() throws Exception {
         b.stop();
         split();

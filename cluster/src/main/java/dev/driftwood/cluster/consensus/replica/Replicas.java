@@ -239,6 +239,21 @@ public final class Replicas implements AutoCloseable {
         }
     }
 
+    /**
+     * How much of a group could be revived from here, or nothing if that cannot be told now. It waits for a change that is
+     * under way, so that a replica which is being revived does not pass for none.
+     */
+    synchronized Optional<LogPosition> soundEndOf(GroupId group) {
+        if (closed || !host.witnesses().isCleared(group) || reopening.containsKey(group)) {
+            return Optional.empty();
+        }
+        return get(group)
+                .filter(replica -> !replica.isDamaged())
+                .map(replica -> replica.raft().end())
+                .filter(end -> end.index() >= 0)
+                .or(() -> Optional.of(LogPosition.NONE));
+    }
+
     /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
     synchronized void revive(LocalReplica replica, Era present, Deadline deadline)
             throws IOException, NotApplied, CallFailed {

@@ -10,17 +10,21 @@ import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.wire.Batch;
+import dev.driftwood.cluster.consensus.wire.Remains;
+import dev.driftwood.cluster.consensus.wire.RemainsRequest;
 import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.consensus.wire.Revived;
-import dev.driftwood.cluster.consensus.wire.Status;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Role;
+import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -48,8 +52,9 @@ import java.util.stream.Stream;
  * copied from as usual. It accepts the loss of whatever that survivor lacks, so nothing ever does this by itself.
  *
  * <p>Why it does no further harm. A group is revived only if the survivor's own log says that it has no majority left. That log
- * may be out of date, so the map must say so too, and then only the first of its survivors is revived. But the map cannot hear of a
- * change of voters that stopped the group. So while one is under way, it is enough that no other host has a longer log. The survivor keeps its whole log, since any of it may have been
+ * may be out of date, so the map must say so too, unless a change of voters is under way, which may have stopped the group
+ * before the map heard of it. Only one host is revived, as a rule that with the longest log, and only once all that are left have said what they have.
+ * They all find the same one, since the one that is revived is then in the latest era. The survivor keeps its whole log, since any of it may have been
  * committed, and carries on in a new {@link Era}. Any other replica is then so far behind
  * that it is sent the whole state, and is no longer heard by anyone who knows of the new era. A group that has no
  * survivor at all carries on from the newest of the {@link RetiredCopies}.
@@ -57,14 +62,30 @@ import java.util.stream.Stream;
 public record Revival(ReplicaHost host, Replicas replicas) {
     private static final Rpc<Revive, Revived> RPC =
             Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
+    private static final Rpc<RemainsRequest, Remains> REMAINS =
+            Rpc.of("group.remains", Lane.CONTROL, RemainsRequest.parser(), Remains.parser());
     private static final Rpc<Revive, Empty> GONE = Rpc.of("group.gone", Lane.CONTROL, Revive.parser(), Empty.parser());
     private static final Duration ROLL_CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A node that has just rebooted may first have to outwait a lease. */
+    private static final Duration CLEARING_TIMEOUT = WitnessProtocol.LEASE.multipliedBy(2);
+
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration SEARCH_INTERVAL = Duration.ofMillis(500);
+
+    private static final Comparator<Remains> BY_LOG = Comparator.comparing(
+            remains -> new LogPosition(remains.getLastTerm(), remains.getLastIndex()), LogPosition.BY_AGE);
+
+    /** A longer log may have given away keys whose last copy is in a shorter one. */
+    private static final Comparator<Remains> BY_KEYS_AND_LOG = Comparator.<Remains>comparingInt(
+                    remains -> Era.of(remains.getLastIndex()).number())
+            .thenComparing(Remains::getHoldsChild)
+            .thenComparing(BY_LOG);
 
     public void serve() {
         host.transport().serve(RPC, (request, caller) -> reviveHere(request, caller.deadline()));
         host.transport().serve(GONE, (request, _) -> giveUpIfWaiting(request));
+        host.transport().serve(REMAINS, (request, caller) -> remainsHere(request, caller.deadline()));
         retiredCopies().serve();
     }
 
@@ -72,13 +93,14 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     public List<GroupId> run(Set<String> names, Deadline deadline) throws NotApplied {
         ClusterMap map = host.maps().current();
         Set<NodeId> gone = silentMembersNamed(names, map);
-        Set<NodeId> survivors = map.groups().stream()
-                .flatMap(group -> heir(group.voters(), gone).or(() -> heirOfMove(group, gone)).stream())
-                .collect(Collectors.toSet());
         Revive request = Revive.newBuilder()
                 .addAllGone(gone.stream().map(NodeId::toString).toList())
                 .build();
         announce(request, gone, map, deadline.atMost(ROLL_CALL_TIMEOUT));
+        var survivors = new HashSet<NodeId>();
+        for (Group group : map.groups()) {
+            heirOf(group, gone).ifPresent(survivors::add);
+        }
         Map<NodeId, Revived> answers = Poll.<NodeId, Revived>of(
                         survivors, node -> host.transport().call(node, RPC, request, deadline))
                 .await(_ -> false, deadline);
@@ -107,13 +129,13 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     /** One that has enough witnesses goes on counting on all of them, in case the operator is wrong. */
     private Empty giveUpIfWaiting(Revive request) {
         if (host.witnesses().waitingFor().isPresent()) {
-            host.witnesses().giveUpOn(goneIn(request));
+            host.witnesses().giveUpOn(parse(request.getGoneList()));
         }
         return Empty.getDefaultInstance();
     }
 
-    private static Set<NodeId> goneIn(Revive request) {
-        return request.getGoneList().stream().map(NodeId::parse).collect(Collectors.toSet());
+    private static Set<NodeId> parse(List<String> nodes) {
+        return nodes.stream().map(NodeId::parse).collect(Collectors.toSet());
     }
 
     /** It takes several rounds if nodes must join first, or if a revived shard tells the map of another. */
@@ -183,7 +205,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     }
 
     private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
-        Set<NodeId> gone = goneIn(request);
+        Set<NodeId> gone = parse(request.getGoneList());
         host.witnesses().giveUpOn(gone);
         BooleanSupplier isReady =
                 () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
@@ -220,9 +242,12 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private boolean reviveEach(
             Predicate<LocalReplica> due, Set<NodeId> gone, Set<GroupId> revived, Era present, Deadline deadline)
             throws CallFailed, IOException, NotApplied {
-        List<LocalReplica> heirs = replicas.all().stream()
-                .filter(due.and(replica -> isHeir(replica, gone)))
-                .toList();
+        var heirs = new ArrayList<LocalReplica>();
+        for (LocalReplica replica : replicas.all()) {
+            if (due.test(replica) && isHeir(replica, gone)) {
+                heirs.add(replica);
+            }
+        }
         for (LocalReplica replica : heirs) {
             replicas.revive(replica, present, deadline);
             revived.add(replica.group());
@@ -234,7 +259,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
      * Takes the next step of each split that a last copy was in the middle of, or had missed. Returns whether none is
      * left. A child that lives on by itself must not be born again, so for that one the parent only lets go of the keys.
      */
-    private boolean finishSplits(Set<NodeId> gone, List<Integer> unclaimed, Set<GroupId> revived) {
+    private boolean finishSplits(Set<NodeId> gone, List<Integer> unclaimed, Set<GroupId> revived) throws NotApplied {
         boolean finished = true;
         for (LocalReplica parent : replicas.all()) {
             Optional<ShardId> pending = parent.lineage().pending().map(Split::child);
@@ -268,48 +293,91 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         return finished;
     }
 
-    private boolean isHeir(LocalReplica replica, Set<NodeId> gone) {
+    /** A listener will do, if it has more than a voter that is left. If none is left, the retired copies may have more. */
+    private boolean isHeir(LocalReplica replica, Set<NodeId> gone) throws NotApplied {
         return !replica.isDamaged()
-                && replica.raft().electorates().stream()
-                        .anyMatch(voters -> voters.contains(host.self())
-                                && heir(voters, gone).isPresent())
+                && replica.raft().electorates().stream().anyMatch(voters -> isMinorityLeft(voters, gone))
                 && inherits(replica.group(), gone);
     }
 
     /** Of a child that the map has not heard of, the founders say what the map would. */
-    private boolean inherits(GroupId group, Set<NodeId> gone) {
-        Optional<Group> mapped = host.maps().current().group(group);
-        return mapped.<Collection<NodeId>>map(Group::voters)
-                .or(() -> foundersOf(group))
-                .flatMap(known -> heir(known, gone))
-                .or(() -> mapped.flatMap(moving -> heirOfMove(moving, gone)))
-                .equals(Optional.of(host.self()));
+    private boolean inherits(GroupId id, Set<NodeId> gone) throws NotApplied {
+        Optional<Group> group = host.maps()
+                .current()
+                .group(id)
+                .or(() -> foundersOf(id).map(founders -> Group.founded(id, List.copyOf(founders))));
+        return group.isPresent() && heirOf(group.get(), gone).equals(Optional.of(host.self()));
     }
 
-    /** The host with the longest log, if the group may have other voters than the map says, and all that are left answer. */
-    private Optional<NodeId> heirOfMove(Group group, Set<NodeId> gone) {
-        List<NodeId> left =
-                group.hosts().stream().filter(node -> !gone.contains(node)).toList();
-        if (group.isSettled()
-                || left.size() == group.hosts().size()
-                || left.stream().anyMatch(host.transport()::isUnresponsive)) {
-            return Optional.empty();
+    /** The host with the longest log, if the group has lost its majority, or may have other voters than the map says. */
+    private Optional<NodeId> heirOf(Group group, Set<NodeId> gone) throws NotApplied {
+        List<NodeId> left = hostsLeft(group, gone);
+        if (isMinorityLeft(group.voters(), gone)) {
+            if (left.size() == 1) {
+                return Optional.of(left.getFirst());
+            }
+            return Optional.of(best(group, gone, BY_KEYS_AND_LOG, CLEARING_TIMEOUT)
+                    .orElseThrow(() -> new NotApplied("any of " + left + " may have the newest copy of " + group.id()
+                            + ". Ask again when they all answer, or name those that are gone too")));
         }
-        var request = StatusRequest.newBuilder().setGroup(group.id().value()).build();
-        Deadline deadline = Deadline.after(ROLL_CALL_TIMEOUT);
-        Map<NodeId, LogPosition> ends = Poll.<NodeId, LogPosition>of(left, node -> {
-                    Status status = host.transport().call(node, LocalReplica.STATUS, request, deadline);
-                    return new LogPosition(status.getLastTerm(), status.getLastIndex());
-                })
+        boolean mayHaveStopped =
+                !group.isSettled() && left.size() < group.hosts().size();
+        return mayHaveStopped && left.stream().noneMatch(host.transport()::isUnresponsive)
+                ? best(group, gone, BY_LOG, ROLL_CALL_TIMEOUT)
+                : Optional.empty();
+    }
+
+    private static List<NodeId> hostsLeft(Group group, Set<NodeId> gone) {
+        return group.hosts().stream().filter(node -> !gone.contains(node)).toList();
+    }
+
+    /** Empty unless all the hosts that are left answer. */
+    private Optional<NodeId> best(Group group, Set<NodeId> gone, Comparator<Remains> order, Duration timeout) {
+        List<NodeId> nodes = hostsLeft(group, gone);
+        var request = RemainsRequest.newBuilder()
+                .setGroup(group.id().value())
+                .addAllGone(gone.stream().map(NodeId::toString).toList())
+                .build();
+        Deadline deadline = Deadline.after(timeout);
+        Map<NodeId, Remains> remains = Poll.<NodeId, Remains>of(
+                        nodes, node -> host.transport().call(node, REMAINS, request, deadline))
                 .await(_ -> false, deadline);
-        // Of those with the same log, one that stays is a voter by that log.
-        return left.stream()
-                .filter(_ -> ends.size() == left.size())
-                .max(Comparator.<NodeId, LogPosition>comparing(
-                                node -> requireNonNull(ends.get(node)), LogPosition.BY_AGE)
+        // Of those with the same log, a voter is sure to have the files.
+        return nodes.stream()
+                .filter(_ -> remains.size() == nodes.size())
+                .max(Comparator.<NodeId, Remains>comparing(node -> requireNonNull(remains.get(node)), order)
                         .thenComparing(group.voters()::contains)
                         .thenComparing(group.wanted()::contains)
                         .thenComparing(Comparator.naturalOrder()));
+    }
+
+    private Remains remainsHere(RemainsRequest request, Deadline deadline) throws CallFailed {
+        GroupId group = GroupId.of(request.getGroup());
+        if (!host.witnesses().isCleared(group)) {
+            host.witnesses().giveUpOn(parse(request.getGoneList()));
+        }
+        deadline.await(() -> host.witnesses().isCleared(group));
+        // This comes first, so that a revival which begins meanwhile shows in the end of the log.
+        boolean holdsChild = replicas.get(group).filter(this::holdsChild).isPresent();
+        LogPosition end = replicas.soundEndOf(group)
+                .orElseThrow(() -> new CallFailed.Refused("it is not known yet what this node has of " + group));
+        return Remains.newBuilder()
+                .setLastTerm(end.term())
+                .setLastIndex(end.index())
+                .setHoldsChild(holdsChild && end.index() >= 0)
+                .build();
+    }
+
+    private boolean holdsChild(LocalReplica parent) {
+        ClusterMap map = host.maps().current();
+        Stream<ShardId> missed = map.shards().stream()
+                .filter(shard -> parent.context().range().contains(new KeyHash(shard.firstHash())))
+                .map(Shard::id)
+                .filter(shard -> map.holders(shard).contains(host.self()));
+        return parent.group() instanceof ShardId
+                && Stream.concat(missed, parent.lineage().pending().map(Split::child).stream())
+                        .anyMatch(child ->
+                                replicas.get(child).map(Revival::isEmpty).orElse(true));
     }
 
     private Optional<Set<NodeId>> foundersOf(GroupId child) {
@@ -325,12 +393,9 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         return replica.raft().end().index() < 0;
     }
 
-    /** The first of the voters that are left, if they are no majority. */
-    private static Optional<NodeId> heir(Collection<NodeId> voters, Set<NodeId> gone) {
-        List<NodeId> left =
-                voters.stream().filter(voter -> !gone.contains(voter)).toList();
-        return left.size() > voters.size() / 2
-                ? Optional.empty()
-                : left.stream().min(Comparator.naturalOrder());
+    /** Whether some of the voters are left, but no majority. */
+    private static boolean isMinorityLeft(Collection<NodeId> voters, Set<NodeId> gone) {
+        long left = voters.stream().filter(voter -> !gone.contains(voter)).count();
+        return left > 0 && left <= voters.size() / 2;
     }
 }

@@ -1,0 +1,25 @@
+# A revival chose its survivor by name
+
+## How it showed
+
+A tester suspected it by reading, and the author's tests then lost a saved write that a running node still had.
+
+## Cause
+
+During a move a group has four voters, or three and a listener. If two were gone, `revive` took the first of the voters that were left, by name, whatever its log.
+
+## Fix
+
+Every host that is left says where its log ends, and the longest is revived, even a listener's. A node answers only once its disk is cleared and no change of a replica is under way,
+so that one which is being revived does not pass for one that has nothing. If one is silent, `revive` says so and revives nothing.
+
+A longer log can hold fewer keys. A voter that slept through a split may have the child's last copy in its old state. That one is preferred, as it was by chance before.
+
+## Test
+
+Three in `InterruptedMovesTest`, which failed without the fix. The author's first fix failed two of them, since a node that had just restarted was not told who is gone. One in `SplitsTest` guards the exception.
+
+## Cost
+
+A new call between nodes. A newcomer that is dead must be named too. After a revival from a listener, files that had not reached it cannot be read until the old voter rejoins or offers them.
+Where the sleeper is preferred, the later writes to the parent's half are still lost.
