@@ -9,6 +9,7 @@ import dev.driftwood.cluster.load.DiskLoad;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.store.wire.StoredFile;
 import dev.driftwood.store.wire.Ticket;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -201,14 +202,14 @@ public final class Shelf {
     private void install(StoredFile file, Path source, FileSyncs through) throws IOException {
         ReentrantLock lock = sealLockOf(file.getTicket());
         lock.lock();
-        try {
+        // The source goes under the lock, or a repeated seal could check one file and move another into place.
+        try (Closeable _ = () -> Files.deleteIfExists(source)) {
             if (!confirm(file, System::nanoTime)) {
                 verify(source, file, System::nanoTime);
                 place(file, source, through);
             }
         } finally {
             lock.unlock();
-            Files.deleteIfExists(source);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.driftwood.store.file;
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.map.HashRange;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -222,6 +224,35 @@ class ShelfTest {
             shelf.sealLockOf(TICKET).unlock();
         }
         assertThat(shelf.blocksToAskFor(file, 0, BLOCK_BYTES).isEmpty()).isTrue();
+    }
+
+    /** Otherwise a repeated seal could check them, lose them, and put a chunk that came later in their place. */
+    @Test
+    void aSealThatFailsHasDeletedItsChunksBeforeTheNextCanCheckThem() throws Exception {
+        StoredFile file = store(content(BLOCK_BYTES));
+        shelf.delete(TICKET);
+        ReentrantLock lock = shelf.sealLockOf(TICKET);
+        for (int round = 0; round < 200; round++) {
+            shelf.receive(TICKET, 0, ByteBuffer.wrap(content(BLOCK_BYTES)));
+            var seal = new FutureTask<>(() -> catchThrowable(() -> shelf.seal(file)));
+            lock.lock();
+            try {
+                Thread.ofPlatform().start(seal);
+                while (!lock.hasQueuedThreads()) {
+                    Thread.onSpinWait();
+                }
+            } finally {
+                lock.unlock();
+            }
+            while (lock.hasQueuedThreads() || !lock.tryLock()) {
+                Thread.onSpinWait();
+            }
+            boolean areThere = shelf.isArriving(TICKET, Duration.ofDays(1));
+            lock.unlock();
+
+            assertThat(seal.get()).isInstanceOf(IOException.class);
+            assertThat(areThere).as("its chunks are still there").isFalse();
+        }
     }
 
     private byte[] content(int size) {
