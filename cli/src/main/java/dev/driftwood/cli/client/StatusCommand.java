@@ -88,6 +88,14 @@ public final class StatusCommand implements Runnable {
                 ? "All are whole, and none is moving."
                 : "Not settled: %d groups miss a node, and %d are moving."
                         .formatted(status.degraded(), status.moving());
+        boolean isStuck = status.moving() == 0
+                && status.nodes().stream()
+                        .anyMatch(node -> node.replicas() > 0
+                                && (node.role().equals("compute")
+                                        || node.state().equals("draining")));
+        if (isStuck) {
+            shards += " A compute or draining node still has replicas. If they stay, add a storage node.";
+        }
         return "%d shards. %s The map is on %s."
                 .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));
     }

@@ -62,6 +62,9 @@ public record ClusterStatus(
                 && moving == 0
                 && degraded == 0
                 && waiting.isEmpty()
+                && map.members().stream()
+                        .allMatch(member -> member.takesReplicas()
+                                || map.groupsOn(member.id()).isEmpty())
                 && Planner.plan(map, Set.of(), shunned).isEmpty()
                 && map.shards().stream().noneMatch(shard -> Growth.shouldSplit(map, shard.id(), _ -> false));
         return new ClusterStatus(

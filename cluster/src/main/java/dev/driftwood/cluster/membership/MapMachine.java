@@ -154,7 +154,13 @@ public final class MapMachine implements Machine {
         long remaining = map.members().stream()
                 .filter(other -> other.takesReplicas() && !other.equals(member))
                 .count();
-        int copies = Math.min(map.holders(map.shards().getFirst().id()).size(), Planner.REPLICAS);
+        // Any one group may be short of a voter just now.
+        int most = map.groups().stream()
+                .mapToInt(
+                        group -> Math.max(group.voters().size(), group.wanted().size()))
+                .max()
+                .orElse(0);
+        int copies = Math.min(most, Planner.REPLICAS);
         require(!member.takesReplicas() || remaining >= copies, Refusal.TOO_FEW_NODES);
         return map.next(List.of(member.withDraining(true)), List.of());
     }

@@ -8,6 +8,7 @@ import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.MapUpdates;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Members;
+import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
@@ -110,6 +111,33 @@ class MapMachineTest {
         assertThat(cluster.drain("s0")).isEqualTo(Refusal.NONE);
         assertThat(cluster.drain("s0")).isEqualTo(Refusal.NONE);
         assertThat(cluster.drain("s1")).isEqualTo(Refusal.TOO_FEW_NODES);
+    }
+
+    /** A lost voter goes just before its successor is promoted, and a revival leaves only one. */
+    @Test
+    void aShardThatIsShortOfAVoterDoesNotLetAnotherNodeBeDrained() {
+        Group shard = first.group(first.shards().getFirst().id()).orElseThrow();
+        var report = Report.newBuilder();
+        report.addGroupsBuilder()
+                .setGroup(shard.id().value())
+                .setIndex(1)
+                .addAllNodes(
+                        shard.voters().stream().limit(2).map(NodeId::toString).toList());
+        cluster.apply(MapCommand.newBuilder().setReport(report));
+
+        assertThat(cluster.drain("s0")).isEqualTo(Refusal.TOO_FEW_NODES);
+    }
+
+    @Test
+    void aClusterIsNotSettledWhileAComputeNodeHasReplicasWithNowhereToGo() {
+        var grown = new SimulatedCluster(first, 0).withSplits().settle();
+        assertThat(grown.status().settled()).isTrue();
+
+        grown.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address()));
+        assertThat(grown.settle().status().settled()).as("settled").isFalse();
+
+        grown.join(Members.storage(3, 3));
+        assertThat(grown.settle().status().settled()).isTrue();
     }
 
     @Test

@@ -177,8 +177,12 @@ final class SimulatedCluster {
         return this;
     }
 
+    ClusterStatus status() {
+        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned, true);
+    }
+
     IntSummaryStatistics perWorkingNode(ToIntFunction<ClusterStatus.Node> measure) {
-        return ClusterStatus.of(map, Set.of(), _ -> false, Map.of(), Set.of(), shunned, true).nodes().stream()
+        return status().nodes().stream()
                 .filter(node -> node.state().equals("up"))
                 .mapToInt(measure)
                 .summaryStatistics();
