@@ -221,7 +221,7 @@ final class TestCluster implements AutoCloseable {
     /** Gives the running nodes a new map. */
     void publish() {
         List<Member> members = nodes.stream()
-                .map(node -> new Member(node.id(), Role.STORAGE, "rack-" + node.name, node.address)
+                .map(node -> new Member(node.id(), node.role, "rack-" + node.name, node.address)
                         .withLost(node.isDeclaredLost))
                 .collect(Collectors.toCollection(() -> new ArrayList<>(retired)));
         var shards = new ArrayList<>(List.of(new Shard(SHARD, Long.MIN_VALUE)));
@@ -242,6 +242,7 @@ final class TestCluster implements AutoCloseable {
         final Path folder;
         final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
         volatile boolean holdsItsFiles = true;
+        volatile Role role = Role.STORAGE;
         volatile boolean isDeclaredLost;
         volatile List<Address> seeds = List.of();
         private final String name;

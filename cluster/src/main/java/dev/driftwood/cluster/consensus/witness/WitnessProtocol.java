@@ -101,6 +101,12 @@ public final class WitnessProtocol {
 
     /** Has the disk checked and then vouched for, given how far each replica on it had got. */
     public void startAfterRestart(List<Progress> found) {
+        if (!needsWitnesses()
+                && !reporter.witnesses().isEmpty()
+                && node.replicas().isEmpty()) {
+            retireOnceItStores();
+            return;
+        }
         Optional<Testimony> lastRound = boot.lastRound(foundLedger);
         if (isBehindThisMachine(lastRound, found)) {
             isKnownOld = true;
@@ -296,6 +302,15 @@ public final class WitnessProtocol {
                 }
             }
         });
+    }
+
+    /** A compute node has not kept its witnesses up, so they may all be gone. It holds nothing, so retiring loses nothing. */
+    private void retireOnceItStores() {
+        if (needsWitnesses()) {
+            node.retire("it stores again, and its witnesses are from before it was a compute node");
+        } else {
+            node.schedule(node.untilNextMultipleOf(RETRY_INTERVAL.multipliedBy(2)), this::retireOnceItStores);
+        }
     }
 
     private void awaitOperator(List<NodeId> silent, Runnable meanwhile) {

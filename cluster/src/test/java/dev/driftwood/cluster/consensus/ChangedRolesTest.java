@@ -1,0 +1,42 @@
+package dev.driftwood.cluster.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.map.Role;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangedRolesTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aComputeNodeThatStoresAgainDoesNotWaitForTheWitnessesThatItOnceHad(boolean reboots, @TempDir Path folder)
+            throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node node = cluster.node(3);
+            cluster.runUntil(() -> node.witnesses().size() == 3);
+            node.role = Role.COMPUTE;
+            cluster.publish();
+            List<Node> former = List.of(cluster.node(1), cluster.node(2));
+            Node first = cluster.startAnother();
+            Node second = cluster.startAnother();
+            cluster.want(cluster.node(0), first, second);
+            cluster.settle();
+            former.forEach(cluster::forget);
+            node.stop();
+            if (reboots) {
+                node.powerOff();
+            }
+            node.start();
+
+            node.role = Role.STORAGE;
+            cluster.publish();
+
+            cluster.runUntil(() -> node.hasRetired() || node.groups().isWaitingForWitnesses());
+            assertThat(node.hasRetired()).as("it joins as a new member").isTrue();
+        }
+    }
+}
