@@ -87,6 +87,10 @@ public final class Authority {
             }
         }
         if (!Files.exists(revocations())) {
+            if (!Files.notExists(folder.resolve("serials"))) {
+                throw new IOException(
+                        revocations() + " is missing, and a new one would revoke nothing. Copy it from any node");
+            }
             addToRevocations(List.of());
         }
     }

@@ -3,7 +3,9 @@ package dev.driftwood.cluster.tls;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLEngine;
@@ -27,13 +29,19 @@ public final class PeerSession extends BoundedSession {
             throw new IOException("the certificate is for " + subject + ", not for the node " + node);
         }
         if (revocations.isPresent()) {
-            revocations.get().admit(connection, shown);
+            revocations.get().admit(connection, chain());
         }
         trust();
     }
 
     X509Certificate certificate() throws SSLPeerUnverifiedException {
-        return (X509Certificate) engine().getSession().getPeerCertificates()[0];
+        return chain().getFirst();
+    }
+
+    private List<X509Certificate> chain() throws SSLPeerUnverifiedException {
+        return Stream.of(engine().getSession().getPeerCertificates())
+                .map(X509Certificate.class::cast)
+                .toList();
     }
 
     private static boolean names(String subject, String node) throws IOException {

@@ -11,8 +11,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +33,26 @@ public final class Revocations {
 
     private final Path file;
     private final Path authority;
-    private final Map<Channel, X509Certificate> connections = new ConcurrentHashMap<>();
-    private volatile List<X509CRL> lists;
+    private final Map<Channel, List<X509Certificate>> connections = new ConcurrentHashMap<>();
+    private volatile Lists lists;
     private byte[] lastRead;
+
+    private record Lists(List<X509CRL> all, List<X509Certificate> authorities) {
+        /** A peer need not show an intermediate that is among the authorities, so those are looked at too. */
+        boolean revokeAnyOf(List<X509Certificate> shown) {
+            var chain = new ArrayList<>(shown);
+            for (int i = 0; i < chain.size(); i++) {
+                X509Certificate link = chain.get(i);
+                if (all.stream().anyMatch(list -> list.isRevoked(link))) {
+                    return true;
+                }
+                chain.addAll(authorities.stream()
+                        .filter(signer -> !chain.contains(signer) && signed(signer, link))
+                        .toList());
+            }
+            return false;
+        }
+    }
 
     /** @throws IOException unless the file holds lists that the authority signed */
     public Revocations(Path file, Path authority) throws IOException {
@@ -60,9 +77,9 @@ public final class Revocations {
         }
         log.info("Read {} again", file);
         var revoked = new HashSet<X509Certificate>();
-        connections.forEach((connection, certificate) -> {
-            if (contains(certificate)) {
-                revoked.add(certificate);
+        connections.forEach((connection, chain) -> {
+            if (lists.revokeAnyOf(chain)) {
+                revoked.add(chain.getFirst());
                 var _ = connection.close();
             }
         });
@@ -70,17 +87,13 @@ public final class Revocations {
                 one -> log.warn("Hanging up on {}, whose certificate is revoked", one.getSubjectX500Principal()));
     }
 
-    /** Fails if the certificate is revoked, and closes the connection if it is later. */
-    void admit(Channel connection, X509Certificate certificate) throws IOException {
-        connections.put(connection, certificate);
+    /** Fails if the first certificate or any of its signers is revoked, and closes the connection if one is later. */
+    void admit(Channel connection, List<X509Certificate> chain) throws IOException {
+        connections.put(connection, chain);
         var _ = connection.closeFuture().addListener(_ -> connections.remove(connection));
-        if (contains(certificate)) {
-            throw new IOException("the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
+        if (lists.revokeAnyOf(chain)) {
+            throw new IOException("the certificate of " + chain.getFirst().getSubjectX500Principal() + " is revoked");
         }
-    }
-
-    private boolean contains(X509Certificate certificate) {
-        return lists.stream().anyMatch(list -> list.isRevoked(certificate));
     }
 
     private byte[] readOrNothing() {
@@ -91,10 +104,12 @@ public final class Revocations {
         }
     }
 
-    private List<X509CRL> verified(byte[] contents) throws IOException {
+    private Lists verified(byte[] contents) throws IOException {
         try (var signers = Files.newInputStream(authority)) {
             var x509 = CertificateFactory.getInstance("X.509");
-            Collection<? extends Certificate> trusted = x509.generateCertificates(signers);
+            List<X509Certificate> trusted = x509.generateCertificates(signers).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
             List<X509CRL> found = x509.generateCRLs(new ByteArrayInputStream(contents)).stream()
                     .map(X509CRL.class::cast)
                     .toList();
@@ -104,9 +119,18 @@ public final class Revocations {
             if (!found.stream().allMatch(list -> trusted.stream().anyMatch(signer -> signed(signer, list)))) {
                 throw new IOException(file + " was not signed by an authority in " + authority);
             }
-            return found;
+            return new Lists(found, trusted);
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " is not a revocation list: " + e.getMessage(), e);
+        }
+    }
+
+    private static boolean signed(Certificate signer, X509Certificate certificate) {
+        try {
+            certificate.verify(signer.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
         }
     }
 

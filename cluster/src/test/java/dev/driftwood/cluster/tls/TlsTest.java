@@ -146,6 +146,17 @@ class TlsTest {
     }
 
     @Test
+    void aListThatIsMissingIsNotReplacedByOneThatForgivesAll() throws IOException {
+        issue("ours", "s1");
+        var authority = new Authority(dir.resolve("ours"));
+        authority.revoke("s1");
+        Files.delete(authority.revocations());
+
+        assertThatIOException().isThrownBy(() -> issue("ours", "s2")).withMessageContaining("revoked.pem");
+        assertThat(authority.revocations()).doesNotExist();
+    }
+
+    @Test
     void keysAreForTheirOwnersEyesOnly() throws IOException {
         for (Path key : List.of(issue("ours", "s0").key(), dir.resolve("ours/ca.key"))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))

@@ -1,0 +1,21 @@
+# A missing list of revocations was made anew, and empty
+
+## How it showed
+
+A tester found it by reading.
+
+## Cause
+
+`driftwood certs` made `revoked.pem` whenever there was none. Copying that to the nodes would let every revoked certificate in again.
+
+## Fix
+
+It is made only by an authority that has issued nothing yet. Otherwise the command fails, and says to copy the list from a node.
+
+## Test
+
+`TlsTest.aListThatIsMissingIsNotReplacedByOneThatForgivesAll`.
+
+## Cost
+
+If no copy of the list is left anywhere, the cluster needs a new authority.
