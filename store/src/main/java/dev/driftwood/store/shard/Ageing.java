@@ -52,24 +52,27 @@ final class Ageing {
         return rowsLeft == 0;
     }
 
-    /** Drops the keys that a split gave to the other half. Their chains go as those of deleted keys do. */
+    /** Drops the keys that a split gave to the other half. Their bytes go with them, since a table that is
+     * rewritten no longer shares its files with that half's. */
     private void dropStrays() {
         if (state.getStraysFrom().isEmpty()) {
             return;
         }
         for (var row : table.scan(state.getStraysFrom(), TableView.endOf(Keys.HEADS))) {
-            if (!spend()) {
+            if (!dropIfStray(row)) {
                 state.setStraysFrom(row.key());
                 return;
             }
-            ByteString name = row.key().substring(Keys.HEADS.size());
-            if (!range.contains(KeyHash.of(name.toByteArray()))) {
-                table.delete(row.key());
-                long chain = Rows.parse(row.value(), Version.parser()).getChain();
-                enqueue(table, state, name, Expiry.newBuilder().setChain(chain));
-            }
         }
         state.clearStraysFrom();
+    }
+
+    /** @return false if the batch ended first */
+    private boolean dropIfStray(TableView.Entry head) {
+        ByteString name = head.key().substring(Keys.HEADS.size());
+        return range.contains(KeyHash.of(name.toByteArray()))
+                ? spend()
+                : dropChain(name, Rows.parse(head.value(), Version.parser()).getChain()) && drop(head.key());
     }
 
     /** Has something of a key's collected once it is old enough. */

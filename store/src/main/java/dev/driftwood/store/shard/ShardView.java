@@ -58,6 +58,10 @@ public final class ShardView {
 
     public Located locate(Locate request) {
         ByteString name = request.getNameBytes();
+        if (!range.contains(KeyHash.of(name.toByteArray()))) {
+            // Only a node with an old map asks, and the bytes may have been dropped.
+            return Located.getDefaultInstance();
+        }
         long number = request.getVersion();
         Optional<Version> version = Rows.get(table, Keys.head(name), Version.parser());
         if (number != 0 && version.map(Version::getNumber).orElse(0L) != number) {

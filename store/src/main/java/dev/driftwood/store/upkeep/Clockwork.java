@@ -58,20 +58,22 @@ final class Clockwork implements Chore.Round {
         Optional<ShardState> state = shards.readHere(shard, (view, _) -> view.state());
         if (state.isPresent()) {
             reportRoom(state.get());
-            tickIfDue(state.get().getClock());
+            tickIfDue(state.get());
         }
     }
 
-    private void tickIfDue(long clock) throws NotApplied, OutcomeUnknown {
-        if (clock != reading) {
-            reading = clock;
+    private void tickIfDue(ShardState state) throws NotApplied, OutcomeUnknown {
+        if (state.getClock() != reading) {
+            reading = state.getClock();
             nextTick = Deadline.after(period);
             if (!outages.areOver() && node.shelf().space().isNearTheReserve() && isVoter()) {
                 tick(Duration.ZERO, 1);
             }
         }
-        if (nextTick.hasPassed() && shards.isLedHere(shard)) {
-            tick(period, outages.areOver() ? 1 : LIVES_IN_AN_OUTAGE);
+        // After a split, the other half's rows should be gone before this one is copied or rewritten.
+        boolean isDue = nextTick.hasPassed();
+        if ((isDue || !state.getStraysFrom().isEmpty()) && shards.isLedHere(shard)) {
+            tick(isDue ? period : Duration.ZERO, outages.areOver() ? 1 : LIVES_IN_AN_OUTAGE);
         }
     }
 

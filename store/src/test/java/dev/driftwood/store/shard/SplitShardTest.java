@@ -44,6 +44,33 @@ class SplitShardTest {
         }
     }
 
+    /** Rewriting a table ends the sharing of its files, so by then it must not have the other half's bytes. */
+    @Test
+    void eachHalfDropsTheOthersBytesWithTheirNames() {
+        KEYS.forEach(key -> lower.put(key, key));
+        lower.age(TICKET_LIFE + 1);
+
+        for (MemoryShard half : List.of(lower, lower.split())) {
+            half.age(0);
+
+            assertThat(half.table.size())
+                    .as("two rows an object, and the state")
+                    .isEqualTo(2 * KEYS.stream().filter(half::owns).count() + 1);
+        }
+    }
+
+    /** A node whose map is old asks its own replica of the wrong half. */
+    @Test
+    void aReplacedVersionWhoseBytesWentToTheOtherHalfIsNotFound() {
+        KEYS.forEach(key -> lower.put(key, "first"));
+        KEYS.forEach(key -> lower.append(key, "second"));
+        var _ = lower.split();
+
+        lower.age(0);
+
+        assertThat(KEYS).allMatch(key -> lower.read(key, 1, 0).isPresent() == lower.owns(key));
+    }
+
     @Test
     void neitherHalfUsesAVersionAgain() {
         KEYS.forEach(key -> lower.put(key, "first"));
