@@ -55,7 +55,9 @@ These were not built:
 
 ## Test
 
-`SendTest.anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain`, which is expected to fail, has the home alone, and counts a write that shares its command, which is the case that has no fix. The first attempt's tests with real nodes, and of the rows, are in commit 08e66c23.
+`SendTest.anInvocationThatItsRevivedHomeHasLostDoesNotWriteAgain`, which is expected to fail, has the home alone, and counts a write that shares its command, which is the case that has no fix.
+`ClosingTest.anInvocationWhoseIntentItsRevivedHomeHasLostWritesNothingElseInItsPlace`, also expected to fail, has a survivor with the acceptance and not the intent.
+The first attempt's tests with real nodes, and of the rows, are in commit 08e66c23.
 
 ## Cost
 

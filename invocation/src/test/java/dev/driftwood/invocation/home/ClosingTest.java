@@ -35,6 +35,7 @@ import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteId;
 import dev.driftwood.store.object.WriteResult;
+import dev.driftwood.testing.ExpectedToFail;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
@@ -94,6 +95,30 @@ class ClosingTest {
                 .isFalse();
 
         assertThat(revived.find("next")).contains(next);
+    }
+
+    /** The first intent was granted, so its write may have been made. The second attempt sees that, and chooses another key. */
+    @Test
+    @ExpectedToFail(
+            issue = "After a revival, an invocation that was lost writes again if it is resent",
+            with = "a second first write")
+    void anInvocationWhoseIntentItsRevivedHomeHasLostWritesNothingElseInItsPlace() throws HomeUnreachable {
+        var home = new OneHome(new Era(0));
+        var homes = new Homes(home);
+        var request = Request.newBuilder().setId("id").build();
+        Entry accepted = homes.accept(request, FirstStep.getDefaultInstance(), Stamp.getDefaultInstance())
+                .getEntry();
+        var number = InvocationNumber.of(accepted);
+        var revived = new Homes(new OneHome(new Era(1), home.table.copy()));
+        Intent first = Intent.newBuilder().setKey("test/one").build();
+        assertThat(homes.intend(number, 0, first).getGranted()).isTrue();
+
+        boolean runsAgain = revived.retry(number, 2, 0, Instant.EPOCH).getGranted();
+
+        Intent other = Intent.newBuilder().setKey("test/other").build();
+        assertThat(runsAgain && revived.intend(number, 0, other).getGranted())
+                .as("a second first write")
+                .isFalse();
     }
 
     @Test
@@ -311,12 +336,17 @@ class ClosingTest {
     }
 
     private static final class OneHome implements GroupCalls, Replica {
-        private final MemoryTable table = new MemoryTable();
+        private final MemoryTable table;
         private final Context context;
         boolean isFull;
         int refusedClosings;
 
         OneHome(Era era) {
+            this(era, new MemoryTable());
+        }
+
+        OneHome(Era era, MemoryTable table) {
+            this.table = table;
             context = new Context(new ShardId(1), era.firstIndex(), Roster.UNKNOWN, HashRange.ALL);
         }
 
