@@ -21,3 +21,7 @@ A completion waits for any other of its upload at that node, and then finds the 
 ## Cost
 
 None.
+
+## What was tried against it
+
+Another tester ran the first case again: the upload succeeded after 126 s, with two sends. Without a majority, sends of one completion got their errors one after another. [Entry 1070](1070-resent-completions-got-their-errors-in-turn.md) mended that.

@@ -16,6 +16,7 @@ import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.ObjectVersion;
 import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -56,8 +57,8 @@ final class MultipartUploads {
     private final Staging staging;
     private final Copies copies;
 
-    /** By the upload's id. Each has a request under way, which bounds them. */
-    private final Map<String, CompletableFuture<Void>> completing = new ConcurrentHashMap<>();
+    /** By the upload's id, and whether the store failed it. Each has a request under way, which bounds them. */
+    private final Map<String, CompletableFuture<Boolean>> completing = new ConcurrentHashMap<>();
 
     /** A part as the completing request names it. */
     private record NamedPart(int number, String etag, Map<String, String> elements) {}
@@ -97,16 +98,24 @@ final class MultipartUploads {
         List<NamedPart> named = namedParts(request);
         // A client that tires of waiting sends it again. A second copy would only slow the first, whose end it then
         // finds.
-        var done = new CompletableFuture<Void>();
-        CompletableFuture<Void> earlier;
+        var done = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> earlier;
         while ((earlier = completing.putIfAbsent(uploadId(request), done)) != null) {
-            earlier.join();
+            // Sends that each waited for the store in turn would get their errors ever later.
+            if (earlier.join()) {
+                throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                        "This request did nothing. It waited for another completion of the upload, which the store did not confirm. Send it again.");
+            }
         }
+        boolean hasStoreFailed = false;
         try {
             return complete(name, request, caller, condition, named);
+        } catch (StoreException e) {
+            hasStoreFailed = true;
+            throw e;
         } finally {
             completing.remove(uploadId(request));
-            done.complete(null);
+            done.complete(hasStoreFailed);
         }
     }
 

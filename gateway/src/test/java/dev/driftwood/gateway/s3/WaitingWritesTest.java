@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +76,7 @@ class WaitingWritesTest {
     private final Writes writes = new Writes(storage);
     private final AtomicInteger puts = new AtomicInteger();
     private volatile boolean arePutsSlow;
+    private volatile boolean doPutsFail;
     private HttpServer server;
     private volatile int metadataNames;
     private volatile long heldDuringWrite;
@@ -160,6 +162,25 @@ class WaitingWritesTest {
     void aSlowCopyLetsItsClientKnowThatItGoesOn() throws Exception {
         assertHeardWhileWaiting(
                 "PUT /box/clip HTTP/1.1\r\nHost: node\r\nx-amz-copy-source: box/source\r\nContent-Length: 0\r\n\r\n");
+    }
+
+    @Test
+    void itSharesTheFailureOfTheFirstAndDoesNotWaitForTheStoreInTurn() throws Exception {
+        arePutsSlow = true;
+        doPutsFail = true;
+        var first = new FutureTask<>(this::completeDirectly);
+        var second = new FutureTask<>(this::completeDirectly);
+        Thread.startVirtualThread(first);
+        Deadline.after(Duration.ofMinutes(1)).await(() -> puts.get() > 0);
+        Thread waiting = Thread.startVirtualThread(second);
+        Deadline.after(Duration.ofMinutes(1)).await(() -> waiting.getState() == Thread.State.WAITING);
+        arePutsSlow = false;
+
+        assertThatCode(first::get).hasCauseInstanceOf(StoreException.Unavailable.class);
+        assertThatCode(second::get).hasMessageContaining("This request did nothing");
+        assertThat(puts.get()).isOne();
+        doPutsFail = false;
+        assertThat(complete(1)).isEqualTo(200);
     }
 
     @Test
@@ -294,11 +315,22 @@ class WaitingWritesTest {
         };
     }
 
+    private Response completeDirectly() throws IOException {
+        byte[] body = completionOf(1).getBytes(UTF_8);
+        Target query = Target.parse("/box/clip?uploadId=" + "0".repeat(64));
+        var request = new Request(
+                "POST", query, new DefaultHttpHeaders(), body.length, new ByteArrayInputStream(body), () -> 0);
+        return uploads.complete(TARGET, request, Caller.NOBODY);
+    }
+
     private int complete(int parts) throws IOException {
-        String body = IntStream.rangeClosed(1, parts)
+        return statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", completionOf(parts));
+    }
+
+    private static String completionOf(int parts) {
+        return IntStream.rangeClosed(1, parts)
                 .mapToObj(number -> "<Part><PartNumber>" + number + "</PartNumber><ETag>" + ETAG + "</ETag></Part>")
                 .collect(joining("", "<CompleteMultipartUpload>", "</CompleteMultipartUpload>"));
-        return statusOf("POST /box/clip?uploadId=" + "0".repeat(64) + " HTTP/1.1", body);
     }
 
     private int statusOf(String head, String body) throws IOException {
@@ -341,6 +373,9 @@ class WaitingWritesTest {
                 heldDuringWrite = server.heldBytes();
                 puts.incrementAndGet();
                 Deadline.after(Duration.ofMinutes(1)).await(() -> !arePutsSlow);
+                if (doPutsFail) {
+                    throw new StoreException.Unavailable("no majority", null);
+                }
                 yield new WriteResult.Written(
                         1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
