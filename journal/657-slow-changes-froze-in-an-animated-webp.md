@@ -19,3 +19,7 @@ A pixel keeps its old value in what the encoder is given, until a change in its 
 ## Cost
 
 One more frame in memory, and one more pass over each. Fades make larger files, since they are now in them. Neither was measured. The tolerance copies a formula of libwebp's.
+
+## What was tried against it
+
+A tester compared eight animations at five qualities in the native build, before and after. None lost more than 0.1 dB, and the best gained 12 dB. Most grew by under 20%, but a slowly changing sky grew 2.4 times at the default quality and 8 times at 20, for up to twice the CPU time. The largest animations ran out of memory. [Entry 1071](1071-the-largest-animations-ran-out-of-memory.md) mended that.

@@ -25,17 +25,18 @@ static void check(bool succeeded, const WebPPicture *webp) {
   if (!succeeded) dw_fail("encoder_failed", "the WebP encoder gave error %d", webp->error_code);
 }
 
+// Leaves it as RGB, or as RGBA that is not premultiplied.
+static void prepare(picture *self) {
+  if (self->layout == RGBA) unpremultiply(self->pixels, (size_t)self->width * self->height);
+  else picture_to_rgb(self);
+}
+
 // Frees the picture.
 static void import(WebPPicture *webp, picture *self) {
   webp->width = self->width;
   webp->height = self->height;
-  if (self->layout == RGBA) {
-    unpremultiply(self->pixels, (size_t)self->width * self->height);
-    check(WebPPictureImportRGBA(webp, self->pixels, picture_stride(self)), webp);
-  } else {
-    picture_to_rgb(self);
-    check(WebPPictureImportRGB(webp, self->pixels, picture_stride(self)), webp);
-  }
+  prepare(self);
+  check((self->layout == RGBA ? WebPPictureImportRGBA : WebPPictureImportRGB)(webp, self->pixels, picture_stride(self)), webp);
   picture_free(self);
 }
 
@@ -69,6 +70,7 @@ animation *animation_new(int quality, int plays) {
   animation *self = dw_alloc(sizeof *self);
   self->config = config_for(quality);
   WebPPictureInit(&self->shown);
+  self->shown.use_argb = true;
   WebPAnimEncoderOptionsInit(&self->options);
   self->options.anim_params.loop_count = plays < MAX_PLAYS ? plays : MAX_PLAYS;
   self->options.anim_params.bgcolor = 0;
@@ -96,12 +98,17 @@ static bool are_close(uint32_t one, uint32_t other, int tolerance) {
   return are;
 }
 
+static uint32_t argb_at(const picture *frame, int x, int y) {
+  const uint8_t *pixel = frame->pixels + ((size_t)y * frame->width + x) * (frame->layout == RGBA ? 4 : 3);
+  return (frame->layout == RGBA ? pixel[3] : 255u) << 24 | pixel[0] << 16 | pixel[1] << 8 | pixel[2];
+}
+
 // Copies the smallest rectangle that holds the block's changes.
-static void update_block(WebPPicture *shown, const WebPPicture *frame, int block_x, int block_y, int tolerance) {
+static void update_block(WebPPicture *shown, const picture *frame, int block_x, int block_y, int tolerance) {
   int left = frame->width, right = 0, top = frame->height, bottom = 0;
   for (int y = block_y; y < block_y + BLOCK_SIDE && y < frame->height; y++) {
     for (int x = block_x; x < block_x + BLOCK_SIDE && x < frame->width; x++) {
-      if (are_close(shown->argb[y * shown->argb_stride + x], frame->argb[y * frame->argb_stride + x], tolerance)) continue;
+      if (are_close(shown->argb[y * shown->argb_stride + x], argb_at(frame, x, y), tolerance)) continue;
       if (x < left) left = x;
       if (x >= right) right = x + 1;
       if (y < top) top = y;
@@ -109,32 +116,25 @@ static void update_block(WebPPicture *shown, const WebPPicture *frame, int block
     }
   }
   for (int y = top; y < bottom; y++) {
-    for (int x = left; x < right; x++) shown->argb[y * shown->argb_stride + x] = frame->argb[y * frame->argb_stride + x];
+    for (int x = left; x < right; x++) shown->argb[y * shown->argb_stride + x] = argb_at(frame, x, y);
   }
 }
 
-// Takes over the frame.
-static void show(animation *self, WebPPicture *frame) {
-  if (frame->width != self->shown.width || frame->height != self->shown.height) {
-    WebPPictureFree(&self->shown);
-    self->shown = *frame;
-    return;
-  }
+// Frees the frame. It is read where it is, since the largest leave no memory for a copy.
+static void show(animation *self, picture *frame) {
+  if (frame->width != self->shown.width || frame->height != self->shown.height) return import(&self->shown, frame);
+  prepare(frame);
   int tolerance = tolerance_at(self->config.quality);
   for (int y = 0; y < frame->height; y += BLOCK_SIDE) {
     for (int x = 0; x < frame->width; x += BLOCK_SIDE) update_block(&self->shown, frame, x, y, tolerance);
   }
-  WebPPictureFree(frame);
+  picture_free(frame);
 }
 
 void animation_add(animation *self, picture *frame, int duration_ms) {
   if (self->encoder == NULL) self->encoder = WebPAnimEncoderNew(frame->width, frame->height, &self->options);
   if (self->encoder == NULL) dw_fail("memory_limit", "the animation needs too much memory");
-  WebPPicture webp;
-  WebPPictureInit(&webp);
-  webp.use_argb = true;
-  import(&webp, frame);
-  show(self, &webp);
+  show(self, frame);
   check_animation(WebPAnimEncoderAdd(self->encoder, &self->shown, self->elapsed_ms, &self->config), self);
   if (__builtin_add_overflow(self->elapsed_ms, duration_ms, &self->elapsed_ms)) {
     dw_fail("too_large", "the animation is too long: it lasts for weeks");

@@ -356,6 +356,19 @@ class PictureFormatsTest {
                 .isEqualTo(192);
     }
 
+    /** The largest has sixteen times these pixels, and only just fits in what a function may use. */
+    @Test
+    void anAnimationNeedsNoSpareCopyOfItsFrames() {
+        bench.shell("convert -delay 50 -size 1024x1024 xc:red xc:green large.gif");
+        String arguments = "'source': 'b/large.gif', 'output': 'b/large.webp', 'max_side': 1024";
+
+        assertThat(bench.run("thumbnail", arguments, 35 << 20)
+                        .result()
+                        .path("frames")
+                        .asInt())
+                .isEqualTo(2);
+    }
+
     @Test
     void aFunctionOfAUsersOwnOpensCropsResizesAndSaves() {
         Path functions = Checkout.root().resolve("functions");
