@@ -21,3 +21,7 @@ Those programs leave about the largest number that fits, with or without a sign.
 ## Cost
 
 A whole file with any other made-up size between 2 and 4 GiB is now refused, as one with a smaller made-up size already was. We know of no program that writes one.
+
+## What was tried against it
+
+A tester forged eight sizes at or just under 2 and 4 GiB. All passed, as before.

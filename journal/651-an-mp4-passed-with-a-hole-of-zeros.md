@@ -21,3 +21,7 @@ Only Vorbis that states a least bit rate is padded, and a packet of zeros is a s
 ## Cost
 
 None that we saw. Of 128 whole clips with silences, from four encoders at 16 settings, the native build refuses none that it took before.
+
+## What was tried against it
+
+A tester transcoded 438 whole clips of Vorbis and Opus with silences, padded, remuxed from WebM and fragmented, with the old and the new module. Each gave the same bytes or the same failure.

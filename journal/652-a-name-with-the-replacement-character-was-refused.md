@@ -19,3 +19,7 @@ One case each in `ObjectFolderTest`, `FaithfulCommandsTest` and `FormUploadsTest
 ## Cost
 
 None. A file name in one of RFC 2047's encoded words still cannot have that character. Browsers send none.
+
+## What was tried against it
+
+A tester posted seven forms with `filename*`, and gave `put` four names. Those that were text were stored exactly, and the others refused. The folder of a local run was not tried.

@@ -21,3 +21,7 @@ Both cases of `KeysThatXmlCannotHold` in `boto3_client.py`, which `RealClientsTe
 ## Cost
 
 None. A listing without `encoding-type` still has the character reference, since it would be wrong without the key.
+
+## What was tried against it
+
+A tester sent 140 requests about ten odd keys, and uploaded each key in parts with boto3. All replies could be parsed, but for a list of buckets, which repeats a `prefix` that no bucket can have. That was left as it is.

@@ -21,3 +21,9 @@ An Ogg that ends after a seek, and has passed the start of another stream, is de
 ## Cost
 
 An excerpt that leaves a very long first stream can now run out of CPU time, where it ended early.
+
+## What was tried against it
+
+A tester took 126 excerpts of 18 joined files in the native build. None that was right became wrong. A chain that changes its codec now fails as `bad_media`, where it ended early. On a node, an excerpt left a first stream of 30 minutes of Opus within the limit on CPU time.
+
+**Still open:** Oggs that share a serial number, which the format forbids, are misread as the FLACs are. `soDoesOneOfOggsThatShareASerialNumber` is expected to fail.

@@ -19,3 +19,7 @@ An entry holds a fingerprint of the secret key that it was made under, and count
 ## Cost
 
 A new format. The entries are not deleted, since nodes differ while the secret is changed on one at a time. So they keep their room in the catalog until they are revoked by name.
+
+## What was tried against it
+
+A tester changed the secret key on five nodes, and changed it back. Only the keys of the current secret worked, were listed and ran their triggers. An ended key could be revoked by name. Under the old secret, the stalled trigger caught up on the upload that it had missed. A change on one node at a time was not tried.

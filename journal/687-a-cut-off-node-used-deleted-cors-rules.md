@@ -19,3 +19,7 @@ The fall-back is gone. Without a lease a preflight gets 503, and other replies h
 ## Cost
 
 A page sees a network error, and not a 503, from a node that has no lease and cannot get one within a second.
+
+## What was tried against it
+
+A tester sent requests and preflights after idle times, while each of three storage nodes in turn was paused, and after a cut had healed. All had their headers. A node that was cut off answered 503 after 7 s.

@@ -318,6 +318,18 @@ class TranscodeTest {
         assertSoundsLike("out.mp3", "tune.wav", 3000, 500);
     }
 
+    /** With this flag, FFmpeg gives every stream the serial number 0. */
+    @Test
+    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "signal to noise")
+    void soDoesOneOfOggsThatShareASerialNumber() {
+        bench.ffmpeg("-i tune.wav -t 8 -fflags +bitexact first.ogg");
+        bench.ffmpeg("-ss 2 -t 8 -i tune.wav -fflags +bitexact second.ogg");
+        bench.shell("cat first.ogg second.ogg >joined");
+        transcode("joined", "'output': 'b/out.mp3', 'start_ms': 7000, 'length_ms': 500");
+
+        assertSoundsLike("out.mp3", "tune.wav", 7000, 500);
+    }
+
     @Test
     @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "the chain's length")
     void aChainOfOggStreamsIsProbedAsLongAsItPlays() {
