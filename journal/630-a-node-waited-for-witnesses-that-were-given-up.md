@@ -20,3 +20,7 @@ Only an operator can excuse a witness, and only the nodes that revive a group we
 ## Cost
 
 A new call, `group.gone`. The command takes up to 2 s longer if a node is silent, and such a node is told only when the command is repeated.
+
+## What was tried against it
+
+A tester found that it [cleared a restored disk](1060-revive-cleared-a-restored-disk.md). A node whose disk has yet to be checked now ignores the word.

@@ -322,6 +322,33 @@ class RebootsTest {
         }
     }
 
+    /** The copy and the third node are a majority, so nothing is revived, and no new era would keep their versions apart from the lost ones. */
+    @Test
+    void namingItsWitnessAsGoneDoesNotClearACopy() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node third = cluster.node(2);
+            leader.save("first");
+            third.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.save("second");
+            cluster.close();
+            node.powerOff();
+            restore(node, copy);
+            third.start();
+            cluster.runUntil(node.start().groups()::isWaitingForWitnesses);
+
+            assertThat(third.groups().revive(Set.of("n0"), Deadline.after(TestCluster.PATIENCE)))
+                    .isEmpty();
+
+            assertStaysSilent(node);
+        }
+    }
+
     @Test
     void theLastCopyCanBeRevivedAfterItsDiskWasTrusted() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {

@@ -126,9 +126,12 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                 .await(_ -> false, deadline);
     }
 
-    /** One that has enough witnesses goes on counting on all of them, in case the operator is wrong. */
+    /**
+     * One that has enough witnesses goes on counting on all of them, in case the operator is wrong. One whose disk has yet to be
+     * checked may be an old copy, and would give a majority to groups that get no new era.
+     */
     private Empty giveUpIfWaiting(Revive request) {
-        if (host.witnesses().waitingFor().isPresent()) {
+        if (host.witnesses().waitingFor().filter(wait -> !wait.isAfterRestart()).isPresent()) {
             host.witnesses().giveUpOn(parse(request.getGoneList()));
         }
         return Empty.getDefaultInstance();
