@@ -20,3 +20,7 @@ Once a call to an address has failed, and the member that is listed there has di
 ## Cost
 
 None while addresses answer. A call to a silent one looks through the nodes that have dialled lately.
+
+## What was tried against it
+
+On three real nodes, a tester moved all to new addresses, swapped two, and moved one to the address of a dead one. Each served. They did not if [another node had taken the old address](1061-a-moved-node-whose-address-was-taken.md).

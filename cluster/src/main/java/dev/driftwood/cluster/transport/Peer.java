@@ -61,6 +61,7 @@ final class Peer {
     private final Map<Lane, Integer> idleSweeps = new EnumMap<>(Lane.class);
     private Deadline nextProbe = Deadline.after(Duration.ZERO);
     private volatile boolean suspect;
+    private volatile @Nullable NodeId lastAnswerer;
     private volatile @Nullable Deadline swampedUntil;
     private volatile @Nullable Deadline starvedUntil;
     private volatile @Nullable Deadline slowDiskUntil;
@@ -114,6 +115,15 @@ final class Peer {
         if (suspect) {
             suspect = false;
         }
+    }
+
+    void answeredAs(NodeId node) {
+        lastAnswerer = node;
+        heard();
+    }
+
+    Optional<NodeId> lastAnswerer() {
+        return Optional.ofNullable(lastAnswerer);
     }
 
     void said(Head reply, long atNanos) {

@@ -173,7 +173,7 @@ final class Sockets implements AutoCloseable {
                         services.lag(),
                         services.flaps());
                 channel.pipeline().addLast(connection);
-                peer.heard();
+                peer.answeredAs(other.node());
                 result.complete(connection);
             }
         });

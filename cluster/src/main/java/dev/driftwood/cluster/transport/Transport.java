@@ -140,6 +140,17 @@ public final class Transport implements AutoCloseable {
                 .message();
     }
 
+    /** The same, but it also follows a member whose address another node has taken. */
+    public <Q extends MessageLite, R extends MessageLite> R callMemberAt(
+            Address listed, Rpc<Q, R> rpc, Q request, Deadline deadline) throws CallFailed {
+        boolean isTaken = Optional.ofNullable(peers.get(new Route(listed, null)))
+                .flatMap(Peer::lastAnswerer)
+                .filter(node -> !isListedAt(node, listed))
+                .isPresent();
+        Route route = isTaken ? routeToMemberAt(listed) : routeTo(listed);
+        return callAlong(route, rpc, Parcel.of(request), deadline, deadline).message();
+    }
+
     /** Whether the node's last connection broke, failed to open or went silent, and nothing has come from it since. */
     public boolean isUnresponsive(NodeId node) {
         return routeTo(node).map(peers::get).map(Peer::isSuspect).orElse(false);
@@ -251,15 +262,20 @@ public final class Transport implements AutoCloseable {
     private Route routeTo(Address listed) {
         var direct = new Route(listed, null);
         Peer peer = peers.get(direct);
-        if (peer == null || !peer.isSuspect()) {
-            return direct;
-        }
+        return peer != null && peer.isSuspect() ? routeToMemberAt(listed) : direct;
+    }
+
+    private Route routeToMemberAt(Address listed) {
         return acquaintances.asMap().keySet().stream()
-                .filter(node -> directory.addressOf(node).filter(listed::equals).isPresent())
+                .filter(node -> isListedAt(node, listed))
                 .flatMap(node -> routeTo(node).stream())
                 .filter(route -> !route.address().equals(listed))
                 .findAny()
-                .orElse(direct);
+                .orElse(new Route(listed, null));
+    }
+
+    private boolean isListedAt(NodeId node, Address address) {
+        return directory.addressOf(node).filter(address::equals).isPresent();
     }
 
     private void meet(Handshake.Party party) {

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.transport.Address;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,24 @@ class NewAddressTest {
 
             moved.save("second");
             assertThat(moved.items()).containsOnly("first", "second");
+        }
+    }
+
+    /** Every listed address answers, but never as the member that is listed there. */
+    @Test
+    void nodesThatHaveTakenEachOthersAddressesServe() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("first");
+            Address left = cluster.node(0).address();
+            cluster.cutPower();
+
+            cluster.startAt(cluster.node(0), cluster.node(1).address());
+            cluster.startAt(cluster.node(1), cluster.node(2).address());
+            Node last = cluster.startAt(cluster.node(2), left);
+
+            last.save("second");
+            assertThat(last.items()).containsOnly("first", "second");
         }
     }
 }

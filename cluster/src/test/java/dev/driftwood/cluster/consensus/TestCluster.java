@@ -108,6 +108,12 @@ final class TestCluster implements AutoCloseable {
         return node.start();
     }
 
+    /** Starts a stopped node at the address that another has left, which the others' map lacks until the next one. */
+    Node startAt(Node node, Address address) throws IOException {
+        node.address = address;
+        return node.start();
+    }
+
     /** Stops a node for good, and takes it out of the map. Later nodes' numbers fall by one. */
     void forget(Node node) {
         node.stop();

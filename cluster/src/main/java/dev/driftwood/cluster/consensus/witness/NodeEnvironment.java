@@ -252,7 +252,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
             Address to, Rpc<Q, R> rpc, Q request, Duration timeout, Consumer<Optional<R>> onReply) {
         Thread.startVirtualThread(() -> {
             try {
-                R reply = transport.call(to, rpc, request, Deadline.after(timeout));
+                R reply = transport.callMemberAt(to, rpc, request, Deadline.after(timeout));
                 callBack(() -> onReply.accept(Optional.of(reply)));
             } catch (CallFailed _) {
                 callBack(() -> onReply.accept(Optional.empty()));
