@@ -23,3 +23,7 @@ They take Ratis's steps by hand, and fill no disk.
 ## Cost
 
 One more private field of Ratis is used, and one more private method.
+
+## What was tried against it
+
+A tester filled disks, and killed, paused and stopped three real nodes for seven minutes under checked load. No node hung, and no answer was wrong. Nothing shows that either race was met.

@@ -21,3 +21,7 @@ A removal also writes a segment that has no such entry, if nothing has written i
 
 None in a cluster whose map's group has never been revived. After a revival, the first deletion of a trigger makes up to 16 more changes, and may have to be repeated after a 503 or a 504.
 Whatever else only a node remembers of those segments is then lost for good, as it is by any change to a segment.
+
+## What was tried against it
+
+A tester revived three real nodes from one, and deleted 32 triggers at once through all three. Each deletion succeeded at the first try, and none came back. No lost entry was staged.

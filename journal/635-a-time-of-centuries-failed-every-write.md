@@ -19,3 +19,7 @@ A new row of `NodeConfigTest.aBadValueSaysWhatAGoodOneLooksLike` was seen to fai
 ## Cost
 
 A node with a longer time in its settings no longer starts.
+
+## What was tried against it
+
+A tester ran three real nodes with four of the six times at `36500d`. Writes, a deployment and a revival worked.

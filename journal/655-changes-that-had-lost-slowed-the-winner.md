@@ -19,3 +19,7 @@ The changes of one node that have lost once go on one at a time, in order. Those
 ## Cost
 
 While the mirrors are slow, a change that has lost waits for another's publishing. A machine on which one lone change takes 3 s can still give a 504, which is then true.
+
+## What was tried against it
+
+A tester made 64 buckets at once, and made and deleted 32 triggers at once, through one real node and through three. Two buckets got 503 and were not made. Every other change succeeded, and none got 504.
