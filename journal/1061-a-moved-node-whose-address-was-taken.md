@@ -15,7 +15,8 @@ A call to a witness also follows it if the node that last answered at that addre
 
 ## Test
 
-`NewAddressTest.nodesThatHaveTakenEachOthersAddressesServe` was seen to fail without the fix.
+`NewAddressTest.nodesThatHaveTakenEachOthersAddressesServe` was seen to fail without the fix. The three real nodes now serve.
+The case with the compute node still fails. That node now joins, before the moved one is listed anew, it seems. The map then lists both at one address, and the calls go to the newcomer. Witnesses would have to be called by id.
 
 ## Cost
 
