@@ -17,4 +17,7 @@ By the medians, goodput fell by 18% and the wait rose by 22%. A call's CPU time 
 
 This is not the reference lab. The runs were short and the nodes still warming up. Five of the six reached the search's ceiling, so their goodput is a lower bound.
 
+The same command later compared a3979d73 with f60ad1e7, which has more fixes. Calls on time were 352, 375 and 304 a second before, and 320, 242 and 317 after, which is 10% fewer by the medians. The waits were 36.5, 31.9 and 43.1 ms
+before, and 38.0, 38.3 and 40.1 after. The host took CPU time from the slowest run on each side, and the ranges overlap, so this shows no further cost and no gain. No output was wrong.
+
 In an earlier comparison, 64 uploads of 60 MiB at once took 22.7 to 24.8 s before, and 23.3, 24.1 and 63.7 s at 88e55d27. The slow one was not explained.

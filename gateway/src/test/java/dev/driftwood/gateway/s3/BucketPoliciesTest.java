@@ -85,6 +85,7 @@ class BucketPoliciesTest {
             }
             return CatalogState.newBuilder()
                     .addAllRevisions(Collections.nCopies(SEGMENTS, 0L))
+                    .addAllTags(Collections.nCopies(SEGMENTS, 0L))
                     .build()
                     .toByteString();
         }
