@@ -3,14 +3,19 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.MessageLite;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.ratis.Pulses;
 import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Request;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
+import dev.driftwood.cluster.consensus.witness.Witnesses;
+import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lags;
 import dev.driftwood.cluster.transport.Lane;
@@ -19,7 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.server.RaftServer;
@@ -31,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SlowDisksTest {
     private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
     private static final Duration SLOW_VOTE = Duration.ofMillis(1500);
+    private static final Duration OVER_HALF_A_LEASE = Duration.ofMillis(2700);
     private static final Duration LONGER_THAN_A_CALL = Duration.ofSeconds(4);
 
     private static final Rpc<Request, Reply> PROPOSE =
@@ -196,6 +204,95 @@ class SlowDisksTest {
             first.stop();
 
             cluster.runUntil(sound::leads);
+        }
+    }
+
+    /** The old leader answers, so the candidate takes it for a quick voter. Each vote is saved just as the lease lapses. */
+    @Test
+    void aSlowDiskThatHasTheLongestLogIsElected() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            Node slow = cluster.node(1);
+            Node sound = cluster.node(2);
+            long term = first.replica().orElseThrow().term();
+            refuseLogsAndVotes(sound, first);
+            refuseLogsAndVotes(first, sound);
+            first.save("the sound disk lacks this");
+            Witnesses witnesses = slow.groups().witnesses();
+            SlowSyncs.beforeLedger(
+                    witnesses, () -> Deadline.after(OVER_HALF_A_LEASE).pause(OVER_HALF_A_LEASE));
+            cluster.runUntil(() -> !witnesses.isVouchedFor());
+            SlowSyncs.afterVote(slow.replica().orElseThrow(), () -> {
+                pauseUntil(witnesses::isVouchedFor);
+                pauseUntil(() -> !witnesses.isVouchedFor());
+            });
+
+            refuseLogsAndVotes(slow, first);
+            refuseLogsAndVotes(first, slow, sound);
+
+            cluster.runUntil(() -> sound.leads()
+                    || Gates.progress(sound.replica().orElseThrow()).getLastTerm() > term);
+        }
+    }
+
+    @Test
+    void aCandidateThatLearnsLateThatItNeedsASlowDiskWaitsForItsVote() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            Node slow = cluster.node(1);
+            Node sound = cluster.node(2);
+            first.save("first");
+            cluster.runUntil(() -> !sound.localItems().isEmpty());
+            slowDown(slow);
+            cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
+            var wasAsked = new AtomicBoolean();
+            refuseLogsAndVotes(first, slow, sound);
+            refuseLogsAndVotes(sound, first, slow);
+            refuse(slow, Pulses.RPC, List.of(first.id()));
+            slow.tap(Raft.MESSAGE, (request, caller, node) -> {
+                if (caller.node().equals(first.id())) {
+                    throw new CallFailed.Refused("a test says so");
+                }
+                Envelope reply = node.handle(request, caller);
+                if (request.getKind() == Envelope.Kind.VOTE
+                        && !RequestVoteRequestProto.parseFrom(request.getBody().toByteArray())
+                                .getPreVote()) {
+                    wasAsked.set(true);
+                    Deadline.after(SLOW_VOTE).pause(SLOW_VOTE);
+                }
+                return reply;
+            });
+            cluster.runUntil(() -> wasAsked.get() || sound.leads());
+
+            first.stop();
+
+            cluster.runUntil(sound::leads);
+        }
+    }
+
+    private static void refuseLogsAndVotes(Node recipient, Node... senders) {
+        List<NodeId> refused = Stream.of(senders).map(Node::id).toList();
+        refuse(recipient, Raft.MESSAGE, refused);
+        refuse(recipient, Pulses.RPC, refused);
+    }
+
+    private static <Q extends MessageLite, R extends MessageLite> void refuse(
+            Node recipient, Rpc<Q, R> rpc, List<NodeId> senders) {
+        recipient.tap(rpc, (request, caller, node) -> {
+            if (senders.contains(caller.node())) {
+                throw new CallFailed.Refused("a test says so");
+            }
+            return node.handle(request, caller);
+        });
+    }
+
+    private static void pauseUntil(BooleanSupplier condition) {
+        Deadline deadline = Deadline.after(WitnessProtocol.LEASE);
+        boolean hasTime = true;
+        while (hasTime && !condition.getAsBoolean()) {
+            hasTime = deadline.pause(Duration.ofMillis(10));
         }
     }
 

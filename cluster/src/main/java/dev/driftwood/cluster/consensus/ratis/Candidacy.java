@@ -14,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ record Candidacy(
         Configurations configurations,
         Object election,
         Object wrapper,
-        Optional<TimeDuration> patience)
+        Supplier<Optional<TimeDuration>> patience)
         implements InvocationHandler {
     private static final Class<?> ELECTION = inner("LeaderElection");
     private static final Field WRAPPER = field(ELECTION, "server");
@@ -43,9 +44,10 @@ record Candidacy(
     /**
      * Call it before asking for any vote. Returns false if no election is under way any more.
      *
-     * @param patience how long to wait for them, if not for an election timeout
+     * @param patience how long to wait for them, if not for an election timeout. Each round asks it anew
      */
-    static boolean guard(RaftServer.Division division, Configurations configurations, Optional<TimeDuration> patience) {
+    static boolean guard(
+            RaftServer.Division division, Configurations configurations, Supplier<Optional<TimeDuration>> patience) {
         Object election = ((AtomicReference<?>) read(CURRENT, read(ROLE, division))).get();
         if (election == null) {
             return false;
@@ -63,8 +65,11 @@ record Candidacy(
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
-        if (patience.isPresent() && method.getName().equals("getRandomElectionTimeout")) {
-            return patience.get();
+        if (method.getName().equals("getRandomElectionTimeout")) {
+            Optional<TimeDuration> longer = patience.get();
+            if (longer.isPresent()) {
+                return longer.get();
+            }
         }
         method.setAccessible(true);
         try {

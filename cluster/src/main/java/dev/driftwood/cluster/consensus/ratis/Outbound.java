@@ -135,7 +135,7 @@ final class Outbound implements RaftServerRpc, ServerFactory {
         Standing own = standing();
         if (!own.guardElection()
                 || own.lacksHistory()
-                || !own.maySupport(RatisTerms.position(request.getCandidateLastEntry()))) {
+                || !own.mayStand(RatisTerms.position(request.getCandidateLastEntry()))) {
             throw new Undelivered("this replica may not stand yet");
         }
         if (!host.reserve().hasRoomToLead()) {

@@ -52,10 +52,28 @@ final class Standing {
 
     /** Whether it may vote for a candidate, itself included, whose log ends there. */
     boolean maySupport(LogPosition candidate) {
+        return allows(candidate) && host.witnesses().awaitVouchedFor();
+    }
+
+    /** Whether it may ask for votes. A slow disk's lease lapses between its rounds, which must not end its election. */
+    boolean mayStand(LogPosition end) {
+        Deadline deadline = Deadline.after(ElectionTimeout.FOR_A_SLOW_DISKS_ANSWER);
+        do {
+            if (maySupport(end)) {
+                return true;
+            }
+        } while (allows(end) && waitsForOwnDisk(deadline));
+        return false;
+    }
+
+    private boolean allows(LogPosition candidate) {
         return host.witnesses().isCleared(folder.group())
                 && predecessor.allows(candidate)
-                && host.witnesses().maySupport(folder.group(), candidate)
-                && host.witnesses().awaitVouchedFor();
+                && host.witnesses().maySupport(folder.group(), candidate);
+    }
+
+    private boolean waitsForOwnDisk(Deadline deadline) {
+        return hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed();
     }
 
     /** Whether it is empty, though its group {@linkplain Group#hasHistory is not}. */
@@ -116,11 +134,15 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        Optional<TimeDuration> patience = needsSlowDisk()
+        return Candidacy.guard(division, new Configurations(division, state), this::patienceForVotes);
+    }
+
+    /** A candidate needs its own vote, however quick the others seem. */
+    private Optional<TimeDuration> patienceForVotes() {
+        return hasSlowDisk() || needsSlowDisk()
                 ? Optional.of(ElectionTimeout.time(ElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
                 : Optional.of(ElectionTimeout.WHEN_SLOW)
                         .filter(_ -> host.isCold().getAsBoolean());
-        return Candidacy.guard(division, new Configurations(division, state), patience);
     }
 
     /** Whether the group has no majority without a slow disk. */
@@ -197,7 +219,7 @@ final class Standing {
             if (awaitWitnessed(Optional.of(promise))) {
                 return true;
             }
-        } while (hasSlowDisk() && !Thread.currentThread().isInterrupted() && !deadline.hasPassed());
+        } while (waitsForOwnDisk(deadline));
         return false;
     }
 
