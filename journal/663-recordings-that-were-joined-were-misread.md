@@ -12,7 +12,7 @@ After a seek, Ogg's demuxer drops later streams. We skipped ADTS frames as if al
 
 An Ogg that ends after a seek, and has passed the start of another stream, is decoded again from its start. Each ADTS frame is skipped at its own rate.
 
-**Still open:** the FLACs and `probe`. Only reading the whole file is sure to show such a join, and both promise to read a small part. Comparing the file's last frame or page with its header would show most. That was not tried.
+**Still open:** the FLACs and `probe`. Only reading the whole file is sure to show such a join, and both promise to read a small part. Comparing the file's last frame or page with its header would show most. That was not tried here. [Entry 1080](1080-joined-flacs-and-chained-oggs.md) does it.
 
 ## Test
 

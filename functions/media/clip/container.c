@@ -3,6 +3,7 @@
 #include <libavutil/avstring.h>
 
 #include "clip/fragments.h"
+#include "clip/joins.h"
 
 enum { DEMUXER_BUFFER_BYTES = 32 << 10 };
 
@@ -177,7 +178,11 @@ bool container_seek(container *self, int64_t time) {
   enum AVDiscard discard = indexed->discard;
   indexed->discard = AVDISCARD_DEFAULT;
   time = av_rescale_q(time, self->track->time_base, indexed->time_base);
+  // FLAC and Ogg are searched by times, which begin again in a file that was joined to them.
+  int64_t end = self->stream.end;
+  self->stream.end = first_stream_end(self);
   bool found = av_seek_frame(self->demuxer, indexed->index, time, AVSEEK_FLAG_BACKWARD) >= 0;
+  self->stream.end = end;
   indexed->discard = discard;
   if (!found) container_rewind(self);
   return found;

@@ -1,6 +1,7 @@
 #include "clip/probe.h"
 
 #include "clip/container.h"
+#include "clip/joins.h"
 
 // Enough for a parser to see a few frames of MP3 or ADTS, whose files have no header.
 enum { PARSED_BYTES = 16 << 10 };
@@ -126,6 +127,9 @@ clip_info clip_probe(reader source) {
   info.format = format_of(&file);
   if (container_is(&file, "mp3") || container_is(&file, "aac")) {
     describe_raw_stream(&info, &file);
+  } else if (container_is(&file, "ogg") && ogg_is_chain(&file)) {
+    info.duration_ms = ogg_chain_ms(&file) ?: info.duration_ms;
+    info.duration_is_estimate = true;
   } else if (info.duration_ms == 0) {
     info.duration_ms = measure_duration_ms(&file);
   }

@@ -308,7 +308,6 @@ class TranscodeTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "signal to noise")
     void anExcerptOfFlacsThatWereJoinedComesFromTheFirst() {
         bench.ffmpeg("-i tune.wav -t 4 first.flac");
         bench.ffmpeg("-ss 9 -t 4 -i tune.wav second.flac");
@@ -320,7 +319,6 @@ class TranscodeTest {
 
     /** With this flag, FFmpeg gives every stream the serial number 0. */
     @Test
-    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "signal to noise")
     void soDoesOneOfOggsThatShareASerialNumber() {
         bench.ffmpeg("-i tune.wav -t 8 -fflags +bitexact first.ogg");
         bench.ffmpeg("-ss 2 -t 8 -i tune.wav -fflags +bitexact second.ogg");
@@ -330,8 +328,57 @@ class TranscodeTest {
         assertSoundsLike("out.mp3", "tune.wav", 7000, 500);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-t 12", "-t 5", "-t 20", "-t 12 -ar 8000 -ac 1"})
+    void andSoItDoesIfTheyAreTooLongToBeReadWhole(String second) {
+        bench.ffmpeg("-i tune.wav -t 12 first.flac");
+        bench.ffmpeg("-ss 14 -i tune.wav " + second + " second.flac");
+        bench.shell("cat first.flac second.flac >joined");
+        for (int startMs : List.of(2000, 4000, 11_400)) {
+            transcode("joined", "'output': 'b/out.mp3', 'length_ms': 500, 'start_ms': " + startMs);
+
+            assertSoundsLike("out.mp3", "tune.wav", startMs, 500);
+        }
+    }
+
+    /** Both are equally long, and the join is in silence, whose few bytes lie between two samples. */
     @Test
-    @ExpectedToFail(issue = "Ogg or FLAC files that were joined can be misread", with = "the chain's length")
+    @ExpectedToFail(issue = "A rare join of FLAC or Ogg files passes unnoticed", with = "the first file's silence")
+    void andEvenIfTheNumbersOfTheirFramesSeemToBeInOrder() {
+        bench.ffmpeg("-i tune.wav -af atrim=0:8,apad -t 30 first.flac");
+        bench.ffmpeg("-i tune.wav -af adelay=20000:all=1 -t 30 second.flac");
+        bench.shell("cat first.flac second.flac >joined");
+        transcode("joined", "'output': 'b/out.mp3', 'start_ms': 25000, 'length_ms': 500");
+
+        assertThat(Arrays.stream(listen("out.mp3", "anull")).max().orElseThrow())
+                .as("the first file's silence")
+                .isLessThan(0.001);
+    }
+
+    /** With {@code bitexact}, both streams have the same serial number. */
+    @ParameterizedTest
+    @CsvSource({"libvorbis, -ar 22050", "libopus, -ac 1", "flac, -ar 48000", "flac -fflags bitexact, -ar 44100"})
+    void aChainsLengthIsAnEstimateAndThatOfOneStreamIsNot(String codec, String second) {
+        bench.ffmpeg("-i tune.wav -t 12 -c:a %s first.ogg -t 12 -c:a %s %s second.ogg".formatted(codec, codec, second));
+        bench.shell("cat first.ogg second.ogg >chain");
+
+        var chain = bench.run("probe", "'source': 'b/chain'").result();
+        assertThat(chain.path("duration_ms").asLong()).isCloseTo(24_000, within(50L));
+        assertThat(chain.path("duration_is_estimate").asBoolean()).isTrue();
+        assertThat(bench.run("probe", "'source': 'b/first.ogg'").result().has("duration_is_estimate"))
+                .isFalse();
+    }
+
+    @Test
+    void readsASmallPartOfALargeFlac() {
+        bench.ffmpeg("-f lavfi -i anoisesrc=seed=1:d=300 -ac 2 large.flac");
+        var ran = bench.run(
+                "transcode", "'source': 'b/large.flac', 'output': 'b/out', 'start_ms': 250000, 'length_ms': 500");
+
+        assertThat(ran.bytesRead()).isLessThan(bench.file("large.flac").toFile().length() / 5);
+    }
+
+    @Test
     void aChainOfOggStreamsIsProbedAsLongAsItPlays() {
         bench.ffmpeg("-i tune.wav -t 2 first.ogg -t 2 second.ogg");
         bench.shell("cat first.ogg second.ogg >chain");
