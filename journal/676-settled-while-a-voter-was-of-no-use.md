@@ -25,3 +25,8 @@ A node whose lease has lapsed says that it is behind. `settled` also needs a rol
 
 Three new fields between nodes. After each election in the map's group, `settled` is false until the roll has been called once: a second or two, and 40 s among 600 nodes.
 Nodes that lead a voter which is behind are called every second. A new fault still takes about 6 s to show, and longer in a large cluster.
+
+## What was tried against it
+
+On three storage nodes, `settled` was true in all 122 looks, idle and under light load with a compute node dead. A tester then killed, stopped, paused or emptied a node seven times, each as soon as any status said `settled`.
+No saved object was lost. One of the seven was followed by a 504, while the machine was overloaded. No large cluster was tried.

@@ -26,3 +26,8 @@ Three cases of `LaterMapTest` read an empty shard without the fix. The fourth is
 ## Cost
 
 A new format of the map.
+
+## What was tried against it
+
+A tester killed a cluster of one five times during or just after splits, grew it to three, revived it from one, split a revived shard and restarted it. Every sole voter led again, and no object was lost.
+The restores were not repeated.

@@ -10,7 +10,7 @@ The restored cluster used its catalog's revisions again. The compute node's copy
 
 ## Fix
 
-Each revision has a random tag. Whenever a node asks the primary for its revisions, it replaces any segment of the primary's era that it had before it asked, and that the primary neither has nor has got beyond.
+Each revision has a tag of its own. Whenever a node asks the primary for its revisions, it replaces any segment of the primary's era that it had before it asked, and that the primary neither has nor has got beyond.
 
 ## Test
 
@@ -18,4 +18,8 @@ Three cases of `CatalogTest` failed without the fix. The tester's case passes.
 
 ## Cost
 
-A new format, and 512 bytes more in each renewal of a lease. A renewal that only mirrors answer does not notice a restore. Other things that such a node keeps by version were not examined, so the documents say to empty it first.
+A new format, and 512 bytes more in each renewal of a lease. Other things that such a node keeps by version were not examined, so the documents say to empty it first.
+
+## What was tried against it
+
+A tester paused the compute node until after the revocations. Mirrors then [gave it a lease for its old copy](1090-a-lease-from-mirrors-did-not-notice-a-restore.md).

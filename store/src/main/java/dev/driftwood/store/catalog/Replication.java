@@ -49,17 +49,16 @@ final class Replication {
     CatalogState revisionsAt(Recipient group, Deadline deadline) throws NotApplied {
         Snapshot before = copy;
         CatalogState reported = query(group, List.of(), deadline);
-        if (group.equals(Quorums.PRIMARY)) {
-            for (Segment undone : before.undoneAt(reported)) {
-                takeBack(undone, deadline);
-            }
+        for (Segment undone :
+                group.equals(Quorums.PRIMARY) ? before.undoneAt(reported) : before.supersededAt(reported)) {
+            takeBack(undone, group, deadline);
         }
         return reported;
     }
 
     /** The cluster was restored from a backup while this node ran. Its copy would hide later changes, and overwrite them. */
-    private void takeBack(Segment undone, Deadline deadline) throws NotApplied {
-        Segment present = query(Quorums.PRIMARY, List.of(undone.number()), deadline).getSegmentsList().stream()
+    private void takeBack(Segment undone, Recipient group, Deadline deadline) throws NotApplied {
+        Segment present = query(group, List.of(undone.number()), deadline).getSegmentsList().stream()
                 .map(Segment::of)
                 .findAny()
                 .orElse(Segment.empty(undone.number()));

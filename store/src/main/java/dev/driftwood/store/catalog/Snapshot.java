@@ -99,6 +99,15 @@ public final class Snapshot {
                 .toList();
     }
 
+    /** The segments that a mirror has a later tag for, but no higher revision. Within an era only a restore can do that. */
+    List<Segment> supersededAt(CatalogState mirror) {
+        return segments.stream()
+                .filter(segment -> Era.of(segment.revision()).equals(Era.of(mirror.getRevisions(segment.number()))))
+                .filter(segment -> segment.revision() >= mirror.getRevisions(segment.number())
+                        && segment.tag() < mirror.getTags(segment.number()))
+                .toList();
+    }
+
     /** This snapshot with another segment in the place of that one, if it still has it. */
     Snapshot replace(Segment undone, Segment instead) {
         return new Snapshot(segments.stream()

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -148,8 +149,8 @@ public final class Transaction {
     /** Entries may always be removed, or given a value that is no larger, so a full catalog can be emptied. */
     List<Segment> changedSegments() {
         var changed = new ArrayList<Segment>();
-        written.forEach((number, entries) -> changed.add(new Segment(
-                number, nextRevision(number), ThreadLocalRandom.current().nextLong(), entries.build())));
+        written.forEach((number, entries) ->
+                changed.add(new Segment(number, nextRevision(number), nextTag(number), entries.build())));
         for (Segment segment : changed) {
             int before = base.segment(segment.number()).entries().getSerializedSize();
             if (grown.contains(segment.number())
@@ -194,5 +195,12 @@ public final class Transaction {
 
     private long nextRevision(int number) {
         return Math.max(base.segment(number).revision() + 1, leastNewRevision);
+    }
+
+    /** It rises with the revision whatever the clocks say. The random part tells two histories apart if a clock was far ahead. */
+    private long nextTag(int number) {
+        long micros = TimeUnit.MILLISECONDS.toMicros(now.toEpochMilli());
+        return Math.max(base.segment(number).tag(), micros)
+                + ThreadLocalRandom.current().nextLong(1, 1000);
     }
 }

@@ -348,6 +348,23 @@ class CatalogTest {
         assertThat(survivor.get("revoked", patiently())).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aNodeThatOutlivesARestoreOfEveryGroupHearsOfLaterRemovalsFromMirrorsAlone(int undoneChanges) {
+        Node survivor = new Node();
+        survivor.put("revoked", 0);
+        Runnable restore = backUp();
+        IntStream.rangeClosed(1, undoneChanges).forEach(value -> survivor.put("revoked", value));
+        awaitMirrors(1 + undoneChanges);
+        restore.run();
+        // A restore takes time.
+        patiently().pause(Duration.ofMillis(20));
+
+        new Node().catalog.remove(NUMBERS, "revoked", patiently());
+
+        assertThat(survivor.reaching(MIRRORS).get("revoked", patiently())).isEmpty();
+    }
+
     @Test
     void aNodeThatOutlivesARestoreOfEveryGroupDoesNotBringBackWhatWasRemovedSince() {
         Node survivor = new Node();
