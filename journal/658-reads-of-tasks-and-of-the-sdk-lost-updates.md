@@ -25,4 +25,4 @@ As after any failure, a lock that is not a folder `NAME.lock` then stays.
 ## What was tried against it
 
 A tester ran eleven counters on three nodes, read through tasks, the SDK and views, under three kinds of lock. Six had lost updates before the fix, and none did after it. Three correct programs newly failed as `conflict`. One only created objects, which
-[entry 1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) mends. The other two are the costs above, and remain: a look before a lock with the real read in tasks (13 of 24 calls), and a loop of conditional writes on an object that was opened before a marker was created (10 of 24).
+[entry 1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) mends. The other two were the costs above, and entries [1120](1120-what-tasks-read-again-did-not-count.md) and [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) mend them: a look before a lock with the real read in tasks (13 of 24 calls), and a loop of conditional writes on an object that was opened before a marker was created (10 of 24).

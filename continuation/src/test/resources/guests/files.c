@@ -359,6 +359,87 @@ static void put_a_stale_read_under_a_lock_of_the_sdk(void) {
   dw_put("b/data", text, sizeof text, NULL);
 }
 
+static dw_bytes read_a_byte_in_a_task(size_t index, void *unused) {
+  static char byte;
+  (void)unused;
+  dw_read(dw_open("b/data"), index, &byte, 1);
+  return (dw_bytes){(uint8_t *)&byte, 1};
+}
+
+static dw_bytes read_both_ends_in_a_task(size_t index, void *unused) {
+  (void)index;
+  read_a_byte_in_a_task(0, unused);
+  return read_a_byte_in_a_task(2, unused);
+}
+
+static void look_and_then_lock(void) {
+  get("/b/data");
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+}
+
+static void replace_what_tasks_read_again(void) {
+  look_and_then_lock();
+  dw_fork(strlen("another"), read_a_byte_in_a_task, NULL);
+  put("/b/data", "new");
+}
+
+static void replace_what_tasks_read_again_in_part(void) {
+  look_and_then_lock();
+  dw_fork(2, read_a_byte_in_a_task, NULL);
+  put("/b/data", "new");
+}
+
+static void replace_what_a_task_read_again_with_a_gap(void) {
+  char text[3];
+  dw_read(dw_open("b/data"), 0, text, sizeof text);
+  let_another_write();
+  dw_fork(1, read_both_ends_in_a_task, NULL);
+  edit_with(text);
+}
+
+static dw_bytes read_either_version_in_a_task(size_t index, void *old) {
+  static char text[3];
+  dw_read(index == 0 ? *(dw_object *)old : dw_open("b/data"), 0, text, sizeof text);
+  return (dw_bytes){(uint8_t *)text, sizeof text};
+}
+
+static void edit_what_tasks_read_of_two_versions(void) {
+  dw_object old = dw_open("b/data");
+  let_another_write();
+  edit_with(dw_fork(2, read_either_version_in_a_task, &old)->bytes);
+}
+
+static bool swap(dw_object object) {
+  char text[3];
+  dw_read(object, 0, text, sizeof text);
+  return dw_write_if("b/data", "new", 3, dw_describe(object).version, NULL);
+}
+
+static dw_object open_before_a_marker(void) {
+  dw_object object = dw_open("b/data");
+  let_another_write();
+  CHECK(dw_write_if("b/marker", "", 0, DW_IF_ABSENT, NULL));
+  return object;
+}
+
+static void swap_again_after_a_refusal(void) {
+  CHECK(!swap(open_before_a_marker()));
+  CHECK(swap(dw_open("b/data")));
+  dw_delete("b/marker");
+}
+
+static void swap_unread_after_a_refusal(void) {
+  CHECK(!swap(open_before_a_marker()));
+  dw_write_if("b/data", "new", 3, dw_describe(dw_open("b/data")).version, NULL);
+}
+
+static void swap_after_a_stale_read_without_a_refusal(void) {
+  char text[3];
+  dw_read(open_before_a_marker(), 0, text, sizeof text);
+  swap(dw_open("b/data"));
+}
+
 static void cut_into_new_objects(void) {
   char text[3];
   dw_object object = dw_open("b/data");
@@ -738,6 +819,9 @@ int main(int argc, char **argv) {
                CASE(edit_what_a_task_read), CASE(edit_a_stale_read_after_a_tasks_look), CASE(edit_what_the_sdk_read),
                CASE(edit_what_the_sdk_mapped), CASE(replace_a_stale_read_of_the_sdk),
                CASE(put_a_stale_read_under_a_lock_of_the_sdk), CASE(edit_own_writes_however_they_were_read),
+               CASE(replace_what_tasks_read_again), CASE(replace_what_tasks_read_again_in_part),
+               CASE(replace_what_a_task_read_again_with_a_gap), CASE(edit_what_tasks_read_of_two_versions),
+               CASE(swap_again_after_a_refusal), CASE(swap_unread_after_a_refusal), CASE(swap_after_a_stale_read_without_a_refusal),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

@@ -51,6 +51,9 @@ final class ForkCalls {
             lengths.put32(at, join(environment, task));
             at += Integer.BYTES;
         }
+        environment.reads.addThoseOfTasks(tasks.stream()
+                .map(task -> ((Outcome.Returned) task.outcome()).reads())
+                .toList());
         return IN_THE_PARENT;
     }
 
@@ -59,11 +62,10 @@ final class ForkCalls {
         environment.effects.countTasks(task.usage().effects());
         task.usage().looks().forEach(environment.looks::note);
         return switch (task.outcome()) {
-            case Outcome.Returned(var result, var reads, var stdout, var _) -> {
+            case Outcome.Returned(var result, var _, var stdout, var _) -> {
                 if (result.size() > Effect.Fork.MAX_BYTES_OF_ALL_RESULTS - environment.joined.size()) {
                     throw tooLarge("its tasks return", Effect.Fork.MAX_BYTES_OF_ALL_RESULTS);
                 }
-                environment.reads.addThoseOfATask(reads);
                 environment.print(MemorySegment.ofArray(stdout.toByteArray()));
                 environment.joined.write(environment.joined.size(), MemorySegment.ofArray(result.toByteArray()));
                 yield result.size();

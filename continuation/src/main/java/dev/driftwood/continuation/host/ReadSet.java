@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.driftwood.continuation.Answer;
 import dev.driftwood.continuation.wire.ReadState;
+import dev.driftwood.continuation.wire.ReadState.Span;
 import dev.driftwood.continuation.wire.TaskReads;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadSet {
     private static final int HEAP_BYTES_OF_A_FILE = 256;
     private static final int MAX_LOCKS_OF_A_READ = 4;
+    private static final int MAX_SPANS_OF_A_TASK = 8;
 
     private final Environment environment;
 
@@ -43,8 +47,9 @@ final class ReadSet {
         if (read == null) {
             read = put(ReadState.newBuilder().setFile(FileStatus.numberOf(pin.key())));
         }
-        if (read.getVersion() != pin.version()) {
-            read.setVersion(pin.version()).setStaleFrom(read.getFrom()).setStaleTo(Math.min(read.getTo(), pin.size()));
+        meet(read, pin.version(), pin.size());
+        if (environment.effects.isTask()) {
+            read.setSize(pin.size());
         }
         List<Long> locks = environment.locks.latest(MAX_LOCKS_OF_A_READ);
         boolean isLocked = !locks.isEmpty();
@@ -58,16 +63,50 @@ final class ReadSet {
             read.clearRelocked().clearFrom().clearTo().clearStaleFrom().clearStaleTo();
         }
         long end = offset + Math.min(length, Long.MAX_VALUE - offset);
-        if (offset <= read.getStaleFrom()) {
-            read.setStaleFrom(Math.max(read.getStaleFrom(), Math.min(end, read.getStaleTo())));
-        } else if (end >= read.getStaleTo()) {
-            read.setStaleTo(Math.min(read.getStaleTo(), offset));
+        readAgain(read, offset, end);
+        if (environment.effects.isTask()) {
+            addSpan(read, offset, end);
         }
         read.setFrom(read.getTo() == 0 ? offset : Math.min(read.getFrom(), offset))
                 .setTo(Math.max(read.getTo(), end))
                 .setUnderLock(isLocked)
                 .clearLocks()
                 .addAllLocks(locks);
+    }
+
+    private static void meet(ReadState.Builder read, long version, long size) {
+        if (read.getVersion() != version) {
+            read.setVersion(version)
+                    .setStaleFrom(read.getFrom())
+                    .setStaleTo(Math.min(read.getTo(), size))
+                    .clearSpans();
+        }
+    }
+
+    private static void readAgain(ReadState.Builder read, long from, long to) {
+        if (from <= read.getStaleFrom()) {
+            read.setStaleFrom(Math.max(read.getStaleFrom(), Math.min(to, read.getStaleTo())));
+        } else if (to >= read.getStaleTo()) {
+            read.setStaleTo(Math.min(read.getStaleTo(), from));
+        }
+    }
+
+    /** One that is left out only fails to count as read again. */
+    private static void addSpan(ReadState.Builder read, long from, long to) {
+        for (int i = 0; i < read.getSpansCount(); i++) {
+            Span span = read.getSpans(i);
+            if (from <= span.getTo() && to >= span.getFrom()) {
+                read.setSpans(i, span(Math.min(from, span.getFrom()), Math.max(to, span.getTo())));
+                return;
+            }
+        }
+        if (read.getSpansCount() < MAX_SPANS_OF_A_TASK) {
+            read.addSpans(span(from, to));
+        }
+    }
+
+    private static Span span(long from, long to) {
+        return Span.newBuilder().setFrom(from).setTo(to).build();
     }
 
     /** A task writes nothing, so it keeps only what its parent has yet to learn. */
@@ -80,24 +119,42 @@ final class ReadSet {
         return TaskReads.newBuilder().addAllReads(toWire()).build().toByteString();
     }
 
-    void addThoseOfATask(ByteString reads) {
+    /** Tasks make up for what their parent had read of an older version, but not for each other, whose reads they never see. */
+    void addThoseOfTasks(List<ByteString> tasks) {
+        var versions = new HashMap<Long, Long>();
+        var disputed = new HashSet<Long>();
+        for (ByteString task : tasks) {
+            for (ReadState read : parse(task)) {
+                long first = versions.computeIfAbsent(read.getFile(), _ -> read.getVersion());
+                if (first != read.getVersion() || read.getStaleFrom() < read.getStaleTo()) {
+                    disputed.add(read.getFile());
+                }
+            }
+        }
+        tasks.forEach(task -> parse(task).forEach(read -> add(read, disputed.contains(read.getFile()))));
+    }
+
+    private static List<ReadState> parse(ByteString reads) {
         try {
-            TaskReads.parseFrom(reads).getReadsList().forEach(this::add);
+            return TaskReads.parseFrom(reads).getReadsList();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("a task's reads are damaged", e);
         }
     }
 
-    /** A task's span may have gaps, so it never counts as reading an older version's bytes again. */
-    private void add(ReadState task) {
+    private void add(ReadState task, boolean isDisputed) {
         ReadState.Builder read = files.get(task.getFile());
         if (read == null) {
-            put(task.toBuilder());
+            put(task.toBuilder().clearSize().clearSpans());
             return;
         }
         if (read.getRelocked() && task.getTo() > 0) {
-            read.clear().mergeFrom(task);
+            read.clear().mergeFrom(task).clearSize().clearSpans();
             return;
+        }
+        if (!isDisputed) {
+            meet(read, task.getVersion(), task.getSize());
+            task.getSpansList().forEach(span -> readAgain(read, span.getFrom(), span.getTo()));
         }
         boolean isStale = !isCurrent(read, task.getVersion()) || task.getStaleFrom() < task.getStaleTo();
         boolean hadBytes = read.getTo() > 0;
@@ -107,7 +164,7 @@ final class ReadSet {
                     .clearLocks()
                     .addAllLocks(task.getLocksList());
         }
-        if (isStale && (hadBytes || task.getStaleFrom() < task.getStaleTo())) {
+        if (isDisputed && isStale && (hadBytes || task.getStaleFrom() < task.getStaleTo())) {
             read.setStaleFrom(read.getFrom()).setStaleTo(read.getTo());
         }
         read.setVersion(task.getVersion()).setUnderLock(read.getUnderLock() || task.getUnderLock());
@@ -137,6 +194,12 @@ final class ReadSet {
         }
         requireCurrent(key, read.getVersion());
         return Optional.of(new Pin(key, read.getVersion(), 0));
+    }
+
+    /** Whether all that it had read of that version has been read again in another. */
+    boolean hasMovedOnFrom(String key, long version) {
+        ReadState.Builder read = find(key);
+        return read != null && read.getVersion() != version && isCurrent(read, read.getVersion());
     }
 
     /** Zero if it has read none. */

@@ -201,6 +201,9 @@ final class SdkCalls {
 
     private static long write(Environment environment, Arguments call, Optional<String> type) {
         Condition asked = condition(call.i64(4));
+        if (environment.staleReads.refuses(key(environment, call, 0), asked)) {
+            return CONDITION_FAILED;
+        }
         boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(key(environment, call, 0), asked);
         Condition condition = mayOnlyCreate ? new Condition.IfAbsent() : asked;
         boolean isUnseen = call.u32(5) == NOWHERE && condition instanceof Condition.Always;

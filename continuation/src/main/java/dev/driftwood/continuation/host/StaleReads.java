@@ -20,6 +20,9 @@ import java.util.regex.Pattern;
  * <p>Most folders and exclusive files are no locks, and their programs are promised the version that they opened. So until a name shows
  * itself to be a lock, by what it is called or by being removed, a run may still create files. That overwrites nobody's update.
  * If it then removes the name, it fails, so it never reports success for what it has made of an outdated version under a lock.
+ *
+ * <p>A write on the condition of the outdated version just returns false. That tells the run, so once it has read the same bytes of
+ * a newer version it is as any other that has lost a race and tried again.
  */
 final class StaleReads {
     private static final int HEAP_BYTES_OF_A_SUSPECT = 128;
@@ -39,11 +42,15 @@ final class StaleReads {
     /** A file has been saved since a suspect turned out to be stale. */
     private boolean hasSaved;
 
+    /** The outdated version of {@link #staleKey}, once the run has been told. Otherwise zero. */
+    private long refusedVersion;
+
     StaleReads(Environment environment, StaleReadsState state) {
         this.environment = environment;
         staleKey = state.getStaleKey();
         isLocking = state.getLocking();
         hasSaved = state.getSaved();
+        refusedVersion = state.getRefusedVersion();
         state.getSuspectsList().forEach(this::put);
     }
 
@@ -53,6 +60,7 @@ final class StaleReads {
                 .setStaleKey(staleKey)
                 .setLocking(isLocking)
                 .setSaved(hasSaved)
+                .setRefusedVersion(refusedVersion)
                 .build();
     }
 
@@ -63,6 +71,7 @@ final class StaleReads {
         }
         if (known != null && !known.getChecked()) {
             staleKey = pin.key();
+            refusedVersion = 0;
         }
         put(Suspect.newBuilder().setKey(pin.key()).setVersion(pin.version()).build());
     }
@@ -87,7 +96,24 @@ final class StaleReads {
         return !isOwn;
     }
 
-    /** The same before a write of the SDK's. */
+    /** Whether a write's condition is the outdated version, of which nothing has gone into a file. */
+    boolean refuses(String key, Condition condition) {
+        if (!(condition instanceof Condition.IfVersion(var version)) || !isStaleFor(key) || !key.equals(staleKey)) {
+            return false;
+        }
+        Suspect suspect = suspects.get(key);
+        if (suspect == null
+                || !suspect.getChecked()
+                || suspect.getVersion() != version
+                || hasSaved
+                || environment.inodes.stored().stream().anyMatch(Inode::hasUnsavedChanges)) {
+            return false;
+        }
+        refusedVersion = version;
+        return true;
+    }
+
+    /** As {@link #mayOnlyCreate(Inode)}, before a write of the SDK's. */
     boolean mayOnlyCreate(String key, Condition condition) {
         if (!isStaleFor(key)) {
             return false;
@@ -118,6 +144,7 @@ final class StaleReads {
 
     /** It fails nothing yet, so that a program which saves no more can release its locks. */
     void check() {
+        forgiveIfReadAgain();
         for (Suspect suspect : List.copyOf(suspects.values())) {
             if (!suspect.getChecked() && staleKey.isEmpty()) {
                 Answer latest = environment.effects.perform(new Effect.Stat(suspect.getKey()));
@@ -133,8 +160,7 @@ final class StaleReads {
     void forgetChecked() {
         for (Suspect suspect : List.copyOf(suspects.values())) {
             if (suspect.getChecked()) {
-                suspects.remove(suspect.getKey());
-                environment.reservation.giveBackOnHeap(heapBytesOf(suspect));
+                remove(suspect);
             }
         }
     }
@@ -146,10 +172,28 @@ final class StaleReads {
 
     /** What is saved in a lock goes with it. So a program that only fills the folder or file that it made is not checked. */
     private boolean isStaleFor(String key) {
+        forgiveIfReadAgain();
         if (!suspects.isEmpty() && !environment.locks.allContain(key)) {
             check();
         }
         return !staleKey.isEmpty();
+    }
+
+    private void forgiveIfReadAgain() {
+        if (refusedVersion == 0 || hasSaved || !environment.reads.hasMovedOnFrom(staleKey, refusedVersion)) {
+            return;
+        }
+        Suspect suspect = suspects.get(staleKey);
+        if (suspect != null && suspect.getVersion() == refusedVersion) {
+            remove(suspect);
+        }
+        staleKey = "";
+        refusedVersion = 0;
+    }
+
+    private void remove(Suspect suspect) {
+        suspects.remove(suspect.getKey());
+        environment.reservation.giveBackOnHeap(heapBytesOf(suspect));
     }
 
     private void put(Suspect suspect) {

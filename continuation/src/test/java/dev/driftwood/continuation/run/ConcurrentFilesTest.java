@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,15 @@ class ConcurrentFilesTest {
         assertThat(textOf("b/data")).isEqualTo("new");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"replace_what_tasks_read_again", "swap_again_after_a_refusal"})
+    void aProgramThatHasReadTheNewerVersionMayReplaceIt(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/data")).isEqualTo("new");
+    }
+
     @Test
     void theSdkMayCreateObjectsFromTheVersionThatItOpened() {
         objects.put("b/data", "old".getBytes(UTF_8));
@@ -184,6 +194,11 @@ class ConcurrentFilesTest {
                 "edit_after_a_stale_read_and_a_fresh_one",
                 "edit_what_a_task_read",
                 "edit_a_stale_read_after_a_tasks_look",
+                "replace_what_tasks_read_again_in_part",
+                "replace_what_a_task_read_again_with_a_gap",
+                "edit_what_tasks_read_of_two_versions",
+                "swap_unread_after_a_refusal",
+                "swap_after_a_stale_read_without_a_refusal",
                 "edit_what_the_sdk_read",
                 "edit_what_the_sdk_mapped",
                 "replace_a_stale_read_of_the_sdk",
@@ -421,19 +436,24 @@ class ConcurrentFilesTest {
         });
     }
 
-    /** A fork has one task. */
     private Answer answer(Step.Yielded step) {
-        if (!(step.effect() instanceof Effect.Fork)) {
+        if (!(step.effect() instanceof Effect.Fork(var tasks))) {
             return objects.answer(step.effect());
         }
+        return new Answer.Joined(IntStream.range(0, tasks)
+                .mapToObj(index -> runTask(step, index))
+                .toList());
+    }
+
+    private Step.Finished runTask(Step.Yielded step, int index) {
         try {
             var copy = (Step.Yielded)
                     FILES.restore(MemorySegment.ofArray(step.rest().encode()), Supervisor.UNBOUNDED);
-            Step task = copy.rest().resume(new Answer.Task(0, Limits.DEFAULT.cpu()));
+            Step task = copy.rest().resume(new Answer.Task(index, Limits.DEFAULT.cpu()));
             while (task instanceof Step.Yielded(var effect, var rest)) {
                 task = rest.resume(objects.answer(effect));
             }
-            return new Answer.Joined(List.of((Step.Finished) task));
+            return (Step.Finished) task;
         } catch (InvalidContinuationException e) {
             throw new AssertionError(e);
         }
