@@ -241,6 +241,21 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [943](943-a-stall-put-off-the-collection-of-garbage.md) | A stall put off the collection of garbage for fifty times as long |
 | [944](944-a-short-segment-closed-its-replica-again-and-again.md) | A segment that was shorter than its name closed its replica again and again |
 | [945](945-a-replica-could-hang-as-it-closed.md) | A replica could hang as it closed, and its node then stopped itself |
+| [630](630-a-node-waited-for-witnesses-that-were-given-up.md) | A node waited for witnesses that an operator had given up |
+| [631](631-a-revived-replica-could-be-deleted.md) | A revived replica could be deleted at the word of those that it had outlived |
+| [632](632-two-more-hangs-of-a-closing-replica.md) | Two more ways for a replica to hang as it closed |
+| [634](634-half-received-states-filled-a-disk-for-good.md) | Half-received states filled a disk for good |
+| [675](675-a-replica-was-sent-snapshots-for-ever.md) | A replica of a large shard was sent snapshots for ever |
+| [676](676-settled-while-a-voter-was-of-no-use.md) | The status said "settled" while a voter was of no use |
+| [685](685-a-moved-node-was-never-reached-as-a-witness.md) | A node at a new address was never reached as a witness |
+| [688](688-a-later-map-founded-shards-empty.md) | After a restore, a later map had shards founded empty (partly mended) |
+| [1030](1030-a-revival-chose-its-survivor-by-name.md) | A revival chose its survivor by name |
+| [1031](1031-a-failed-seal-could-delete-the-next-ones-chunks.md) | A failed seal could delete the next one's chunks |
+| [1032](1032-a-drain-counted-the-voters-of-one-shard.md) | A drain counted the voters of one shard |
+| [1033](1033-settled-while-a-compute-node-held-replicas.md) | The status said "settled" while a compute node held replicas |
+| [1034](1034-a-former-storage-node-waited-for-old-witnesses.md) | A former storage node waited for its old witnesses |
+| [1060](1060-revive-cleared-a-restored-disk.md) | `revive` cleared a restored disk, and said that it had revived nothing |
+| [1061](1061-a-moved-node-whose-address-was-taken.md) | A moved node was never reached if another had taken its address |
 
 ### Continuations, files and the sandbox
 
@@ -288,6 +303,16 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [962](962-a-call-that-was-too-large-blamed-an-object.md) | A call that was too large for its node blamed an object |
 | [963](963-a-warning-of-the-jvm-was-given-as-a-reason.md) | A warning of the JVM was given as the reason for the slower engine |
 | [964](964-the-limit-on-the-jit-left-scripts-uncompiled.md) | The limit on the JIT left scripts uncompiled |
+| [654](654-declarations-were-parsed-before-they-were-paid-for.md) | Declarations were still parsed before they were paid for |
+| [658](658-reads-of-tasks-and-of-the-sdk-lost-updates.md) | What a task or the SDK had read was unknown to the checks against lost updates |
+| [659](659-a-failures-last-write-kept-a-database-locked.md) | A failure whose last write shared its commit kept a database locked |
+| [660](660-a-journal-that-stays-failed-sqlite.md) | A journal that stays made SQLite fail between two transactions |
+| [661](661-text-that-tasks-printed-was-garbled.md) | Text that tasks printed was garbled |
+| [662](662-a-file-took-the-name-of-a-folder.md) | A file took the name of a folder (mostly mended) |
+| [665](665-a-new-database-stays-locked.md) | A failure in a new database's first transaction can leave it locked (open) |
+| [1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) | The SDK could not create objects from the version that it had opened |
+| [1021](1021-an-object-beside-a-folder-could-not-be-replaced.md) | An object beside a folder of its name could not be replaced by a rename |
+| [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
 
 ### Buckets, the gateway and the clients
 
@@ -339,6 +364,21 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [863](863-a-few-long-hellos-closed-honest-handshakes.md) | A few long hellos closed honest TLS handshakes |
 | [864](864-a-local-run-made-two-files-one-object.md) | A local run made two files one object |
 | [995](995-a-contested-change-was-left-in-doubt.md) | A contested change of the catalog was left in doubt |
+| [633](633-what-a-revival-had-lost-came-back-after-its-removal.md) | A trigger or a key that a revival had lost came back after its removal |
+| [652](652-a-name-with-the-replacement-character-was-refused.md) | A name that really had U+FFFD in it was refused |
+| [653](653-replies-about-odd-keys-were-not-xml.md) | Replies about keys that XML forbids could not be parsed |
+| [655](655-changes-that-had-lost-slowed-the-winner.md) | Changes of the catalog that had lost slowed the winner down |
+| [664](664-resent-completions-slowed-each-other.md) | Resent completions of an upload slowed each other down (partly mended) |
+| [686](686-an-ended-key-kept-its-triggers.md) | A key that a new secret had ended kept its triggers |
+| [687](687-a-cut-off-node-used-deleted-cors-rules.md) | A node that was cut off used CORS rules that had been deleted |
+| [689](689-a-node-that-outlived-a-restore-accepted-revoked-keys.md) | A node that outlived a restore accepted keys that were revoked later |
+| [1035](1035-a-missing-revocation-list-was-made-anew.md) | A missing list of revocations was made anew, and empty |
+| [1036](1036-a-revoked-intermediate-still-counted.md) | A revoked intermediate certificate still counted |
+| [1047](1047-uploads-starve-on-a-thin-link.md) | Uploads that share a thin link starve one another (open) |
+| [1048](1048-a-copy-reported-another-time.md) | A copy reported another time than its object had |
+| [1049](1049-resent-copies-slowed-each-other.md) | Resent copies slowed each other down (partly mended) |
+| [1050](1050-urls-with-dot-segments-got-403.md) | A rendition's URL got 403 if its key had a dot segment |
+| [1070](1070-resent-completions-got-their-errors-in-turn.md) | Resent completions of an upload got their errors in turn |
 
 ### Invocations, triggers and admission
 
@@ -387,6 +427,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [844](844-one-call-with-many-writes-got-cheap-calls-refused.md) | One call with many writes got its function's cheap calls refused |
 | [880](880-thirty-long-writers-all-timed-out.md) | Thirty calls of 200 writes were all accepted, and all timed out half done |
 | [990](990-an-outage-could-stop-collection-for-ever.md) | An outage, or what looked like one, could stop collection for ever |
+| [1046](1046-a-changed-prefix-lost-events.md) | Changing a trigger's prefix during a cut lost events |
 
 ### Slow disks, slow nodes and restarts
 
@@ -413,6 +454,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [980](980-a-swamped-leader-kept-its-leads.md) | A swamped leader could keep its leads for good |
 | [981](981-a-slow-disk-made-a-starved-follower-impatient.md) | A slow disk made a starved follower impatient |
 | [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
+| [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
 
 ### Memory and disk space
 
@@ -425,6 +467,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [450](450-each-election-left-a-configuration-in-memory.md) | Each election left a configuration in memory |
 | [451](451-what-grew-in-the-soak.md) | A node's memory had never been seen to level off |
 | [540](540-a-keys-share-refused-work-on-disks-with-room.md) | A key's share refused work on disks that had room |
+| [1037](1037-a-split-doubled-the-room-of-its-table.md) | A split doubled the room that its table took |
 
 ### Media
 
@@ -473,6 +516,14 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [923](923-plain-filler-got-jpegs-refused.md) | A little plain filler got JPEGs refused |
 | [924](924-what-looked-like-bugs-in-media.md) | What looked like bugs in media, and is not |
 | [983](983-an-mp4-passed-with-a-tail-of-zeros.md) | Vorbis or Opus in an MP4 passed with a tail of zeros |
+| [650](650-a-cut-wav-of-three-gibibytes-passed.md) | A WAV of 2 to 4 GiB that was cut short passed (mostly mended) |
+| [651](651-an-mp4-passed-with-a-hole-of-zeros.md) | Vorbis or Opus in an MP4 passed with a hole of zeros (mostly mended) |
+| [657](657-slow-changes-froze-in-an-animated-webp.md) | What changed slowly was frozen in an animated WebP |
+| [663](663-recordings-that-were-joined-were-misread.md) | Recordings that were joined gave a wrong excerpt (partly mended) |
+| [1051](1051-frames-was-not-the-webps-count.md) | `frames` was not the count that the WebP had |
+| [1052](1052-a-preview-outlasted-its-clip.md) | A moving preview outlasted its clip |
+| [1053](1053-a-pngs-gamma-was-ignored.md) | A PNG's gamma was ignored |
+| [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
 
 ### The checks themselves
 
@@ -498,5 +549,6 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [368](368-a-url-signed-for-too-long-works-later.md) | A URL that was signed for too long starts to work later |
 | [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that were all empty founded a second cluster |
 | [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
+| [635](635-a-time-of-centuries-failed-every-write.md) | A time of centuries failed every write |
 
 There is no entry 34. It was merged into 32. Other numbers were never used.
