@@ -550,5 +550,6 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [369](369-empty-seeds-found-a-second-cluster.md) | Seeds that were all empty founded a second cluster |
 | [370](370-a-call-is-accepted-without-its-code.md) | A call that was held up for long could be accepted without its code |
 | [635](635-a-time-of-centuries-failed-every-write.md) | A time of centuries failed every write |
+| [690](690-the-new-release-unpacked-over-the-old.md) | The new release unpacked over the old one |
 
 There is no entry 34. It was merged into 32. Other numbers were never used.

@@ -54,6 +54,15 @@ class DocumentsTest {
                 .isEmpty();
     }
 
+    /** Otherwise its archive would unpack over an earlier release. */
+    @Test
+    void theNewestChangesAreThoseOfThisRelease() {
+        String version = Folders.read(ROOT.resolve("pom.xml")).split("</?version>", -1)[1];
+        assertThat(Folders.read(ROOT.resolve("CHANGELOG.md")).lines().filter(line -> line.startsWith("## ")))
+                .startsWith("## " + version)
+                .doesNotHaveDuplicates();
+    }
+
     @Test
     void theKnownIssuesAreThoseThatTestsShow() {
         String section = Folders.read(ROOT.resolve("README.md"))
