@@ -455,6 +455,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [981](981-a-slow-disk-made-a-starved-follower-impatient.md) | A slow disk made a starved follower impatient |
 | [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
 | [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
+| [1081](1081-a-slow-candidate-was-never-elected.md) | A shard with one sound and two slow disks elected no leader (partly mended) |
 
 ### Memory and disk space
 
@@ -524,6 +525,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1052](1052-a-preview-outlasted-its-clip.md) | A moving preview outlasted its clip |
 | [1053](1053-a-pngs-gamma-was-ignored.md) | A PNG's gamma was ignored |
 | [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
+| [1080](1080-joined-flacs-and-chained-oggs.md) | Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case) |
 
 ### The checks themselves
 
