@@ -51,7 +51,9 @@ public enum FormatVersion {
             "dd4f4f0ccba6",
             "Eras from the clock, retired copies, slots of triggers, permits to write, rehearsals, and what emptied replicas say"),
     V34("b0000c134741", "No permits to write"),
-    V35("6d87a5d58793", "Children in the map, tags of segments, fingerprints of keys, former prefixes, what tasks read, and more in roll calls and revivals"),
+    V35(
+            "6d87a5d58793",
+            "Children in the map, tags of segments, fingerprints of keys, former prefixes, what tasks read, and more in roll calls and revivals"),
     ;
 
     private final String fingerprint;
