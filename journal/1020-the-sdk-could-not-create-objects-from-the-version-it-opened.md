@@ -20,3 +20,7 @@ They have the same one. Such a write is made on the condition of absence, and is
 ## Cost
 
 As with files, a run that then removes the name fails with those objects saved, and lists them.
+
+## What was tried against it
+
+On six nodes, four calls at a time opened a counter through the SDK, took a name, and then read and replaced the counter, in 48 rounds. Some first wrote or appended to a new object. One call succeeded in each round, and no update was lost.

@@ -24,3 +24,7 @@ Former prefixes also share the entry's 16 KB with the arguments, and the oldest 
 ## Cost
 
 A new field in the catalog. Changing a prefix makes the entry larger, so a full catalog can refuse it.
+
+## What was tried against it
+
+On nine nodes, a tester moved a trigger's prefix twice during a cut, once to a part of the first. Each of nine earlier writes on the small side was acted on once, and none of four that were made there 3 s after the last change. A key's rights were not tried.

@@ -21,3 +21,7 @@ A send with the same `amz-sdk-invocation-id`, target and source version as one t
 ## Cost
 
 None.
+
+## What was tried against it
+
+A tester read the change for a stale or wrong result, and found none. Without a majority, sends of one copy got their errors one after another, which [entry 1110](1110-resent-copies-got-their-errors-in-turn.md) mends.

@@ -19,3 +19,7 @@ All three signers write the slashes of such a source as `%2F`. The choice of a b
 ## Cost
 
 Those keys get other URLs. The old ones work where they did.
+
+## What was tried against it
+
+A tester fetched renditions of seven keys with curl, among them `pub/../sec/x.png` beside a bucket `sec`. Each gave its own object, with its own bucket's CORS rules. Every URL whose path had been spelt otherwise or extended got 403.

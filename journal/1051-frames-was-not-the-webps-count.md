@@ -19,3 +19,7 @@ They count the frames of the finished file.
 ## Cost
 
 None.
+
+## What was tried against it
+
+For four clips and three GIFs on a cluster, `frames` agreed with the file.

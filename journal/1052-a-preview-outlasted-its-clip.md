@@ -19,3 +19,7 @@ An excerpt that ends after the clip's declared length is read to its end.
 ## Cost
 
 Up to a second more of packets is read, and not decoded, near a clip's end or if it declares no length.
+
+## What was tried against it
+
+Previews at and near the end of an MP4, a fragmented one, a WebM without an index and a clip whose sound outlasts its picture all ended with their clip.

@@ -19,3 +19,7 @@ Without a profile or an `sRGB` chunk, `gAMA` gives the curve, and `cHRM` beside 
 ## Cost
 
 A colour transform for those pictures.
+
+## What was tried against it
+
+A tester tried 31 PNGs on a cluster: grey, deep, with alpha or a palette, and with chunks that were damaged, doubled, misplaced or senseless. None failed. A `cICP` chunk is still not read, so a `gAMA` beside it is followed, although the standard puts `cICP` first.

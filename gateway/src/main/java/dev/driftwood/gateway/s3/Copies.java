@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +34,7 @@ final class Copies {
 
     private final Storage storage;
 
-    /** Each has a request under way, which bounds them. One that fails gives nothing. */
+    /** Each has a request under way, which bounds them. One that fails gives nothing, unless the store failed it. */
     private final Map<Call, CompletableFuture<Optional<Copied>>> underWay = new ConcurrentHashMap<>();
 
     Copies(Storage storage) {
@@ -48,17 +50,30 @@ final class Copies {
         var own = new CompletableFuture<Optional<Copied>>();
         CompletableFuture<Optional<Copied>> earlier;
         while ((earlier = underWay.putIfAbsent(call, own)) != null) {
-            if (earlier.join().isPresent()) {
-                return earlier.join().orElseThrow();
+            Optional<Copied> shared = resultOf(earlier);
+            if (shared.isPresent()) {
+                return shared.get();
             }
         }
         Optional<Copied> copied = Optional.empty();
         try {
             copied = Optional.of(copy(put, source));
             return copied.get();
+        } catch (StoreException e) {
+            // Sends that each waited for the store in turn would get their errors ever later.
+            own.completeExceptionally(e);
+            throw e;
         } finally {
             underWay.remove(call);
             own.complete(copied);
+        }
+    }
+
+    private static Optional<Copied> resultOf(CompletableFuture<Optional<Copied>> earlier) {
+        try {
+            return earlier.join();
+        } catch (CompletionException e) {
+            throw (StoreException) Objects.requireNonNull(e.getCause());
         }
     }
 

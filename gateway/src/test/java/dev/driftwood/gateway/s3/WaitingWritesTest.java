@@ -141,6 +141,33 @@ class WaitingWritesTest {
     }
 
     @Test
+    void aCopyThatIsSentAgainSharesTheFailureOfTheFirst() throws Exception {
+        arePutsSlow = true;
+        doPutsFail = true;
+        var first = new FutureTask<>(this::copyDirectly);
+        var second = new FutureTask<>(this::copyDirectly);
+        Thread.startVirtualThread(first);
+        Deadline.after(Duration.ofMinutes(1)).await(() -> puts.get() > 0);
+        Thread waiting = Thread.startVirtualThread(second);
+        Deadline.after(Duration.ofMinutes(1)).await(() -> waiting.getState() == Thread.State.WAITING);
+        arePutsSlow = false;
+
+        assertThatCode(first::get).hasCauseInstanceOf(StoreException.Unavailable.class);
+        assertThatCode(second::get).hasCauseInstanceOf(StoreException.Unavailable.class);
+        assertThat(puts.get()).isOne();
+        doPutsFail = false;
+        assertThat(copy("one")).contains("CopyObjectResult");
+    }
+
+    private Response copyDirectly() throws IOException {
+        var headers =
+                new DefaultHttpHeaders().add(CopySource.HEADER, "box/source").add("amz-sdk-invocation-id", "one");
+        var request = new Request(
+                "PUT", Target.parse("/box/clip"), headers, 0, new ByteArrayInputStream(new byte[0]), () -> 0);
+        return writes.copy(TARGET, request, Caller.NOBODY);
+    }
+
+    @Test
     void aCopyReportsTheTimeThatItsObjectHas() throws IOException {
         assertThat(copy("one")).contains("<LastModified>1970-01-01T00:00:00");
     }
