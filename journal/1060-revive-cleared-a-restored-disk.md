@@ -20,4 +20,4 @@ Only a node whose disk has been checked takes that word. Any other waits for `tr
 ## Cost
 
 A rebooted node that revives nothing needs `trust` again, as it did before entry 630.
-A node that revives some group still takes the word, whether or not its disk has been checked. By reading, a restored one can then do the same to another of its shards, in a cluster of four or more. That was not staged.
+A node that revives some group still takes the word, whether or not its disk has been checked. By reading, a restored one can then do the same to another of its shards, in a cluster of four or more. [Entry 1125](1125-reviving-one-shard-cleared-an-old-copy-of-another.md) staged and fixed that.

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -346,6 +347,55 @@ class RebootsTest {
                     .isEmpty();
 
             assertStaysSilent(node);
+        }
+    }
+
+    /** It is the last copy of another shard. In this one it would be a majority with the third node, in the same era. */
+    @Test
+    void beingTheLastCopyOfOneShardDoesNotClearACopyOfAnother() throws Exception {
+        try (var cluster = fourNodes()) {
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node third = cluster.node(2);
+            leader.save("first");
+            cluster.runUntil(() -> third.localItems().contains("first"));
+            third.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.save("second");
+            cluster.close();
+            node.powerOff();
+            restore(node, copy);
+            third.start();
+            cluster.runUntil(node.start().groups()::isWaitingForWitnesses);
+
+            Throwable refusal = catchThrowable(
+                    () -> third.groups().revive(Set.of("n0", "n3"), Deadline.after(LIMBO.multipliedBy(2))));
+
+            assertThat(node.replica()).as("the old copy's replica").isEmpty();
+            assertThat(refusal).hasMessageContaining("trust");
+            node.stop();
+            assertThat(third.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                    .contains(TestCluster.SHARD);
+            assertThat(third.items()).containsOnly("first");
+        }
+    }
+
+    @Test
+    void aRebootedNodeThatSharesShardsWithOthersIsRevivedOnceItIsTrusted() throws Exception {
+        try (var cluster = fourNodes()) {
+            Node survivor = cluster.node(0);
+            survivor.save("first");
+            cluster.close();
+            survivor.powerOff();
+            cluster.node(3).start();
+            cluster.runUntil(survivor.start().groups().witnesses()::trustDisk);
+
+            assertThat(survivor.groups().revive(Set.of("n1", "n2"), Deadline.after(TestCluster.PATIENCE)))
+                    .contains(TestCluster.SHARD);
+
+            assertThat(survivor.items()).containsOnly("first");
         }
     }
 

@@ -106,7 +106,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                 .await(_ -> false, deadline);
         if (answers.size() < survivors.size()) {
             survivors.removeAll(answers.keySet());
-            throw new NotApplied("the last copies on " + survivors + " are not ready. See their logs, and ask again");
+            throw new NotApplied("the last copies on " + survivors
+                    + " are not ready. See their logs, `trust` any that waits and was not restored, and ask again");
         }
         return Stream.concat(answers.values().stream(), reviveFromRetired(gone, request, deadline).stream())
                 .flatMap(answer -> answer.getGroupsList().stream())
@@ -135,6 +136,27 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             host.witnesses().giveUpOn(parse(request.getGoneList()));
         }
         return Empty.getDefaultInstance();
+    }
+
+    /**
+     * The word clears a whole disk. So one that may be an old copy takes it only if all the groups in which those that are
+     * gone may have known better get a new era. Otherwise it waits for other witnesses, or to be trusted.
+     */
+    private void giveUpOnceItIsSafe(Set<NodeId> gone, Deadline deadline) throws CallFailed {
+        BooleanSupplier isSafe = () -> host.witnesses().isChecked()
+                || host.maps().current().groupsOn(host.self()).stream().noneMatch(group -> outlives(group, gone));
+        deadline.await(isSafe);
+        if (!isSafe.getAsBoolean()) {
+            throw new CallFailed.Refused("this disk may be an old copy of a group that is not revived");
+        }
+        host.witnesses().giveUpOn(gone);
+    }
+
+    /** Whether the group has lost a host, and still has a majority. */
+    private static boolean outlives(Group group, Set<NodeId> gone) {
+        long left =
+                group.voters().stream().filter(voter -> !gone.contains(voter)).count();
+        return left > group.voters().size() / 2 && group.hosts().stream().anyMatch(gone::contains);
     }
 
     private static Set<NodeId> parse(List<String> nodes) {
@@ -209,7 +231,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
 
     private Revived reviveHere(Revive request, Deadline deadline) throws CallFailed, IOException, NotApplied {
         Set<NodeId> gone = parse(request.getGoneList());
-        host.witnesses().giveUpOn(gone);
+        giveUpOnceItIsSafe(gone, deadline);
         BooleanSupplier isReady =
                 () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
         deadline.await(isReady);
@@ -319,9 +341,12 @@ public record Revival(ReplicaHost host, Replicas replicas) {
             if (left.size() == 1) {
                 return Optional.of(left.getFirst());
             }
-            return Optional.of(best(group, gone, BY_KEYS_AND_LOG, CLEARING_TIMEOUT)
-                    .orElseThrow(() -> new NotApplied("any of " + left + " may have the newest copy of " + group.id()
-                            + ". Ask again when they all answer, or name those that are gone too")));
+            return Optional.of(
+                    best(group, gone, BY_KEYS_AND_LOG, CLEARING_TIMEOUT)
+                            .orElseThrow(
+                                    () -> new NotApplied(
+                                            "any of " + left + " may have the newest copy of " + group.id()
+                                                    + ". Ask again when they all answer and none waits for `trust`, or name those that are gone too")));
         }
         boolean mayHaveStopped =
                 !group.isSettled() && left.size() < group.hosts().size();
@@ -357,7 +382,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private Remains remainsHere(RemainsRequest request, Deadline deadline) throws CallFailed {
         GroupId group = GroupId.of(request.getGroup());
         if (!host.witnesses().isCleared(group)) {
-            host.witnesses().giveUpOn(parse(request.getGoneList()));
+            giveUpOnceItIsSafe(parse(request.getGoneList()), deadline);
         }
         deadline.await(() -> host.witnesses().isCleared(group));
         // This comes first, so that a revival which begins meanwhile shows in the end of the log.

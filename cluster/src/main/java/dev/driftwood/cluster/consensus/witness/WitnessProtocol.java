@@ -125,6 +125,11 @@ public final class WitnessProtocol {
         return cleared != null && reporter.confirmedRound() >= cleared.fromRound();
     }
 
+    /** Whether its check after a restart is over, though a round may still have to clear it. */
+    boolean isChecked() {
+        return clearance != null;
+    }
+
     /** Whether this machine remembered more at the start than the disk held. */
     boolean isKnownOld() {
         return isKnownOld;

@@ -83,6 +83,10 @@ public final class Witnesses implements AutoCloseable {
         return protocol.isCleared() && node.isOpen();
     }
 
+    public boolean isChecked() {
+        return protocol.isChecked();
+    }
+
     public boolean isCleared(GroupId group) {
         return protocol.isCleared(group) && node.isOpen();
     }
