@@ -15,11 +15,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -143,6 +146,57 @@ class LogSegmentsTest {
             server.getStateMachine().event().notifyLogFailed(new IOException("No space left on device"), null);
             assertThatCode(server.getRaftLog()::close).doesNotThrowAnyException();
         });
+    }
+
+    /** One message can carry this many small entries. The trimmer waits for the lock, which whoever appends them holds. */
+    @Test
+    void aLogThatRunsOutOfRoomDuringALongAppendDoesNotHang() throws Exception {
+        Replica replica = others.getFirst().replica().orElseThrow();
+        Gates.shut(replica);
+        RaftServer.Division server = Gates.serverOf(replica);
+        RaftLog log = server.getRaftLog();
+        var eviction =
+                (AwaitToRun) field(SegmentedRaftLog.class, "cacheEviction").get(log);
+        var isAboutToFail = new CompletableFuture<Boolean>();
+        var mayFail = new CompletableFuture<Boolean>();
+        Thread test = Thread.currentThread();
+        for (boolean isWritersTurn = false; !isWritersTurn; ) {
+            var written = appendEmptyEntry(log).thenRun(() -> {
+                if (!Thread.currentThread().equals(test)) {
+                    isAboutToFail.complete(true);
+                    mayFail.join();
+                    server.getStateMachine().event().notifyLogFailed(new IOException("No space left on device"), null);
+                }
+            });
+            isWritersTurn = !written.isDone();
+        }
+        isAboutToFail.join();
+
+        Thread appender = Thread.ofPlatform().daemon().start(() -> {
+            for (int i = 0; i < 20_000; i++) {
+                var _ = appendEmptyEntry(log);
+            }
+        });
+        await().atMost(TestCluster.PATIENCE)
+                .until(() -> !appender.isAlive() || appender.getState() == Thread.State.TIMED_WAITING);
+        Object cache = field(SegmentedRaftLog.class, "cache").get(log);
+        field(SegmentedRaftLogCache.class, "maxCachedSegments").set(cache, -1);
+        eviction.signal();
+        var lock = (ReentrantReadWriteLock) field(RaftLogBase.class, "lock").get(log);
+        await().atMost(TestCluster.PATIENCE).until(() -> !appender.isAlive() || lock.hasQueuedThreads());
+        mayFail.complete(true);
+
+        boolean hasEnded = appender.join(Duration.ofSeconds(10));
+        appender.interrupt();
+        assertThat(hasEnded).as("the append has ended").isTrue();
+    }
+
+    private static CompletableFuture<Long> appendEmptyEntry(RaftLog log) {
+        return log.appendEntry(LogEntryProto.newBuilder()
+                .setTerm(log.getLastEntryTermIndex().getTerm())
+                .setIndex(log.getNextIndex())
+                .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance())
+                .build());
     }
 
     /** The log is closed as it is after a failed append, so the next entry cannot be read. */

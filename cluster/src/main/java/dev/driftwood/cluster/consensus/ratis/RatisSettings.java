@@ -67,6 +67,9 @@ final class RatisSettings {
     private static void log(RaftProperties settings) {
         Log.Appender.setBufferByteLimit(settings, SizeInBytes.valueOf(LARGEST_ENTRY_BYTES));
         Log.setWriteBufferSize(settings, SizeInBytes.valueOf(LARGEST_ENTRY_BYTES + Long.BYTES));
+        // Whoever waits for room in the writer's queue holds the log's lock, which a writer that has failed waits for.
+        // The limit in bytes is far above what a message or a leader's unsaved entries take.
+        Log.setQueueElementLimit(settings, Integer.MAX_VALUE);
         Log.setSegmentSizeMax(settings, SizeInBytes.valueOf(SEGMENT_BYTES));
         Log.setPreallocatedSize(settings, SizeInBytes.valueOf(PREALLOCATED_BYTES));
         Log.setSegmentCacheNumMax(settings, CACHED_SEGMENTS);
