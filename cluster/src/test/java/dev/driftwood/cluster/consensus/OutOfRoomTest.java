@@ -299,6 +299,32 @@ class OutOfRoomTest {
         }
     }
 
+    /** Its old state may be what fills the disk, so the new one is the only way to make room. */
+    @Test
+    void aDiskThatIsNearlyFullTakesASmallStateButNoneThatWouldFillIt() throws Exception {
+        mountDisk(Files.createDirectory(folder.resolve("n2")), "size=100m");
+        try (var cluster = clusterWithASavedWrite()) {
+            Node leader = cluster.node(0);
+            Node cramped = cluster.node(2);
+            Replica replica = cramped.replica().orElseThrow();
+            long free = cramped.folder.toFile().getUsableSpace();
+            Files.write(cramped.folder.resolve("filler"), new byte[(int) (free - (32 << 20))]);
+            SnapshotPage.Builder state = begin(leader, cramped, replica);
+
+            for (int page = 0; page < 4; page++) {
+                sendNext(leader, cramped, state);
+            }
+
+            assertThatThrownBy(() -> {
+                        while (state.getNumber() < 32) {
+                            sendNext(leader, cramped, state);
+                        }
+                    })
+                    .hasMessageContaining("room");
+            assertThat(find(cramped.folder, "incoming")).isEmpty();
+        }
+    }
+
     private static SnapshotPage.Builder begin(Node from, Node to, Replica replica) throws CallFailed {
         SnapshotPage.Builder page = SnapshotPage.newBuilder()
                 .setGroup(replica.group().value())

@@ -44,6 +44,7 @@ final class SnapshotReceiver implements AutoCloseable {
     private Deadline restEnd = Deadline.after(Duration.ZERO);
     private long transfer;
     private int lastPage;
+    private long loadedBytes;
     private boolean complete;
     private boolean closed;
 
@@ -79,8 +80,7 @@ final class SnapshotReceiver implements AutoCloseable {
         }
         isLoading = true;
         try {
-            if (!host.reserve().isFull()
-                    && (page.getNumber() == 1 || host.reserve().hasRoomFor(0))) {
+            if (!host.reserve().isFull() && (page.getNumber() == 1 || hasRoomFor(page, isAlone))) {
                 return load(page);
             }
         } catch (OutOfRoom _) {
@@ -100,12 +100,19 @@ final class SnapshotReceiver implements AutoCloseable {
         throw new Refused("the disk has no room for a snapshot");
     }
 
+    /** The last of the room is only for one small state. All of it may be unwritten yet, and then be compacted. */
+    private boolean hasRoomFor(SnapshotPage page, boolean isAlone) {
+        return host.reserve().hasRoomFor(0)
+                || (isAlone && !host.reserve().wouldFill(2 * (loadedBytes + page.getSerializedSize())));
+    }
+
     private boolean load(SnapshotPage page) throws Refused, IOException, NotApplied {
         if (page.getNumber() == 1) {
             discard();
             incoming = new State(folder.group(), folder.incoming(), host.memory());
             transfer = page.getTransfer();
             lastPage = 0;
+            loadedBytes = 0;
         }
         State state = incoming;
         if (state == null || page.getTransfer() != transfer || page.getNumber() != lastPage + 1) {
@@ -113,6 +120,7 @@ final class SnapshotReceiver implements AutoCloseable {
         }
         state.load(page.getKeysList(), page.getValuesList());
         lastPage++;
+        loadedBytes += page.getSerializedSize();
         if (page.getLast()) {
             state.flush();
             closeIncoming();

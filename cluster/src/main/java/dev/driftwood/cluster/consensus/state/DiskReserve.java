@@ -114,6 +114,11 @@ public final class DiskReserve {
         return usableBytes() - bytes >= ROOMY_ABOVE_BYTES;
     }
 
+    /** The same without the slack. */
+    public boolean wouldFill(long bytes) {
+        return usableBytes() - bytes < FULL_BELOW_BYTES;
+    }
+
     /** Whether all commands must be refused. It looks at the disk, which takes a few microseconds. */
     public boolean isFull() {
         keepRoomForVotes();
