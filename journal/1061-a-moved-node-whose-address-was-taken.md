@@ -17,6 +17,7 @@ A call to a witness also follows it if the node that last answered at that addre
 
 `NewAddressTest.nodesThatHaveTakenEachOthersAddressesServe` was seen to fail without the fix. The three real nodes now serve.
 The case with the compute node still fails. That node now joins, before the moved one is listed anew, it seems. The map then lists both at one address, and the calls go to the newcomer. Witnesses would have to be called by id.
+`NewAddressTest.aMajorityThatNeedsAMovedNodeServesThoughTheMapListsANewcomerAtItsOldAddress` shows it, and is expected to fail.
 
 ## Cost
 

@@ -1,10 +1,14 @@
 package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +29,31 @@ class NewAddressTest {
 
             moved.save("second");
             assertThat(moved.items()).containsOnly("first", "second");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A moved node is missed if a newcomer has joined at its old address",
+            with = "the moved node and the other serve")
+    void aMajorityThatNeedsAMovedNodeServesThoughTheMapListsANewcomerAtItsOldAddress() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            cluster.node(0).save("first");
+            cluster.node(1).stop();
+            cluster.node(2).stop();
+            Node newcomer = cluster.startAnother();
+            newcomer.stop();
+            newcomer.role = Role.COMPUTE;
+            cluster.startAt(newcomer, cluster.node(1).address());
+            cluster.publish();
+
+            Node moved = cluster.startElsewhere(cluster.node(1));
+
+            await("the moved node and the other serve")
+                    .atMost(Duration.ofSeconds(12))
+                    .ignoreExceptionsInstanceOf(GroupFailure.class)
+                    .until(() -> moved.append("second", Duration.ofSeconds(2)) > 0);
         }
     }
 
