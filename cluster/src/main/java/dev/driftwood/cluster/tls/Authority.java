@@ -85,13 +85,11 @@ public final class Authority {
             } catch (GeneralSecurityException | OperatorCreationException e) {
                 throw new IOException("cannot make an authority: " + e.getMessage(), e);
             }
+            addToRevocations(List.of());
         }
         if (!Files.exists(revocations())) {
-            if (!Files.notExists(folder.resolve("serials"))) {
-                throw new IOException(
-                        revocations() + " is missing, and a new one would revoke nothing. Copy it from any node");
-            }
-            addToRevocations(List.of());
+            throw new IOException(
+                    revocations() + " is missing, and a new one would revoke nothing. Copy it from any node");
         }
     }
 

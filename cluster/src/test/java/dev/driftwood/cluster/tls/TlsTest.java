@@ -157,6 +157,18 @@ class TlsTest {
     }
 
     @Test
+    void anAuthorityOfWhichOnlyTheKeyAndCertificateWereKeptMakesNoEmptyList() throws IOException {
+        issue("ours", "s1");
+        Path kept = Files.createDirectory(dir.resolve("kept"));
+        for (String file : List.of("ca.pem", "ca.key")) {
+            Files.copy(dir.resolve("ours").resolve(file), kept.resolve(file));
+        }
+
+        assertThatIOException().isThrownBy(() -> issue("kept", "s2")).withMessageContaining("revoked.pem");
+        assertThat(kept.resolve("revoked.pem")).doesNotExist();
+    }
+
+    @Test
     void keysAreForTheirOwnersEyesOnly() throws IOException {
         for (Path key : List.of(issue("ours", "s0").key(), dir.resolve("ours/ca.key"))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
