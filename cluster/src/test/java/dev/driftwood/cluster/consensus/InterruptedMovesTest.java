@@ -8,6 +8,8 @@ import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -164,6 +166,15 @@ class InterruptedMovesTest {
 
     @Test
     void aShardIsRevivedFromItsListenerIfThatHasMoreThanTheVoterThatIsLeft() throws Exception {
+        theRevivalKeepsWhatOnlyTheNewcomerHas();
+    }
+
+    /** A shard that has never split does not know where its range ends, but its neighbour is not its child. */
+    @Test
+    void anEmptyReplicaOfAnotherShardDoesNotMakeTheShorterLogWin() throws Exception {
+        var holders = new Roster(0, Set.of(leader.id(), leaving.id(), staying.id()), Set.of());
+        cluster.hearOf(new Split(new ShardId(7), HashRange.ALL.upperHalf(), holders));
+
         theRevivalKeepsWhatOnlyTheNewcomerHas();
     }
 

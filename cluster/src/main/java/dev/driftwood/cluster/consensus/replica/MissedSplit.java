@@ -16,9 +16,13 @@ import java.util.Optional;
  * @param range the shard's hashes before the split
  */
 record MissedSplit(HashRange range, ShardId child) {
-    /** The earliest, if there are several. A shard that has never split does not know where its range ends. */
     static Optional<MissedSplit> of(Context shard, ClusterMap map) {
-        if (!(shard.group() instanceof ShardId id) || Era.of(shard.index()).number() == 0) {
+        return Era.of(shard.index()).number() == 0 ? Optional.empty() : unknownTo(shard, map);
+    }
+
+    /** The earliest, if there are several. A shard that has never split does not know where its range ends. */
+    static Optional<MissedSplit> unknownTo(Context shard, ClusterMap map) {
+        if (!(shard.group() instanceof ShardId id)) {
             return Optional.empty();
         }
         return map.rangeOf(id)

@@ -398,14 +398,16 @@ public record Revival(ReplicaHost host, Replicas replicas) {
 
     private boolean holdsChild(LocalReplica parent) {
         ClusterMap map = host.maps().current();
-        Stream<ShardId> missed = map.shards().stream()
-                .filter(shard -> parent.context().range().contains(new KeyHash(shard.firstHash())))
+        Stream<ShardId> missed = MissedSplit.unknownTo(parent.context(), map).stream()
+                .flatMap(split ->
+                        map.shards().stream().filter(shard -> split.range().contains(new KeyHash(shard.firstHash()))))
                 .map(Shard::id)
                 .filter(shard -> map.holders(shard).contains(host.self()));
-        return parent.group() instanceof ShardId
-                && Stream.concat(missed, parent.lineage().pending().map(Split::child).stream())
-                        .anyMatch(child ->
-                                replicas.get(child).map(Revival::isEmpty).orElse(true));
+        // A child that is being revived is closed, and must not pass for one that is missing.
+        synchronized (replicas) {
+            return Stream.concat(missed, parent.lineage().pending().map(Split::child).stream())
+                    .anyMatch(child -> replicas.get(child).map(Revival::isEmpty).orElse(true));
+        }
     }
 
     private Optional<Set<NodeId>> foundersOf(GroupId child) {
