@@ -23,3 +23,7 @@ Three in `InterruptedMovesTest`, which failed without the fix. The author's firs
 
 A new call between nodes. A newcomer that is dead must be named too. After a revival from a listener, files that had not reached it cannot be read until the old voter rejoins or offers them.
 Where the sleeper is preferred, the later writes to the parent's half are still lost.
+
+## What was tried against it
+
+A tester killed two of three real nodes while a fourth was being filled. With shards that had split, all 500 objects were read afterwards. With shards that had not, it found [1100](1100-a-revival-took-a-neighbour-for-a-child.md).

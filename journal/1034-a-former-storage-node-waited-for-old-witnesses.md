@@ -20,3 +20,7 @@ Forgetting the witnesses would have kept its identity, but would have been a sec
 ## Cost
 
 Such a node joins once more, as a new member, even if its witnesses are all there. If it is killed in the 0.4 s between saving that map and retiring, it can still wait, and needs `driftwood trust`.
+
+## What was tried against it
+
+On real nodes under load, a tester made a storage node a compute node, rebooted it, made it store again, and then drained it as a compute node. The cluster settled each time, and every saved object was read.

@@ -19,3 +19,7 @@ It is made only by an authority that has issued nothing yet. Otherwise the comma
 ## Cost
 
 If no copy of the list is left anywhere, the cluster needs a new authority.
+
+## What was tried against it
+
+A tester saw the command refuse a folder that had lost only its list. One that had lost its serials too was [1101](1101-an-authority-without-its-serials-made-an-empty-list.md).

@@ -21,3 +21,8 @@ Two in `SplitShardTest`. No test of the suite covers the early tick. The tester'
 
 A tick applies differently, so this release cannot share a group with an earlier one. Each look-up hashes its name once more.
 Between the rewriting of its two halves, a table still takes up to one and a half times its room, and nothing asks before a split whether the disk has that.
+
+## What was tried against it
+
+A tester split shards of real nodes nine times under load, with pauses and kills. The objects were inline, shared, files and appended to. Eight slow downloads, half of them of replaced versions, spanned the first splits and came out whole.
+Once the replaced versions had expired, about 3,900 keys and 834 appended lines were as they should be. Full disks were not tried.
