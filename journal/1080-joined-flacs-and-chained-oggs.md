@@ -26,3 +26,7 @@ A first try with samples of 16 KiB failed one of them, since a page of Ogg FLAC 
 ## Cost
 
 About twenty more reads of 64 KiB for a file of 30 MB. A FLAC that was cut short, or does not state its length, is read whole before a seek.
+
+## What was tried against it
+
+A tester compared sixteen plain FLAC and Ogg files before and after, with tags, cover art, video and unusual frames and pages. Their lengths and excerpts were the same. An excerpt of a FLAC of 1 GB that states no length took 0.7 s, where it had taken 0.1 s. Chains had the wrong sound near their join, which [entry 1111](1111-a-seek-near-a-chains-join-gave-the-wrong-sound.md) mends.

@@ -90,11 +90,14 @@ static bool is_cut_up(const sound *self) { return self->file.ignores_edits; }
 
 static bool has_bare_frames(const sound *self) { return container_is(&self->file, "mp3") || container_is(&self->file, "aac"); }
 
+// After a seek, Ogg's demuxer drops the later streams of a chain, or mistakes their times. It follows them if it reads from the start.
+static bool must_rewind(const sound *self) { return self->has_sought && self->continuity.has_met_another_stream; }
+
 static bool read_packet(sound *self) {
   bool has_packet = has_bare_frames(self)              ? frames_read(&self->frames, &self->file, self->packet)
                     : container_is(&self->file, "ogg") ? continuity_read(&self->continuity, &self->file, self->packet)
                                                        : container_read(&self->file, self->packet);
-  if (!has_packet) return false;
+  if (!has_packet || must_rewind(self)) return false;
   if (is_lost_to_zeros(&self->file, self->packet)) reader_fail_truncated(&self->file.source);
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
@@ -329,8 +332,7 @@ static sound_block next_stored(sound *self) {
   if (self->position == self->end) return (sound_block){0};
   while (self->block_start == UNKNOWN || self->position >= self->block_start + self->block->nb_samples) {
     if (!decode(self)) {
-      // After a seek, Ogg's demuxer drops the later streams of a chain. It follows them if it reads from the start.
-      if (self->has_sought && self->continuity.has_met_another_stream) {
+      if (must_rewind(self)) {
         seek_to_start(self, self->start);
         continue;
       }

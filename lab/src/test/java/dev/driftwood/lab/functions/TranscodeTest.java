@@ -297,6 +297,20 @@ class TranscodeTest {
         assertSoundsLike("start.wav", "tune.wav", 6000, 900);
     }
 
+    /** The first two are so small that the demuxer's buffer holds both streams. The third is sought to its last page. */
+    @ParameterizedTest
+    @CsvSource({"libvorbis, 6500", "libvorbis, 7500", "flac, 7500"})
+    void anExcerptNearAChainsJoinHasTheSoundOfItsOwnTime(String codec, int startMs) {
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=0.4*sin(2*PI*(200+9*t)*t):d=16:s=16000' sweep.wav");
+        bench.ffmpeg("-i sweep.wav -t 8 -c:a %s first.ogg -ss 8 -c:a %s second.ogg".formatted(codec, codec));
+        bench.shell("cat first.ogg second.ogg >chain");
+
+        assertThat(transcode("chain", "'output': 'b/out.mp3', 'length_ms': 1000, 'start_ms': " + startMs))
+                .isEqualTo(1000);
+        bench.ffmpeg("-i out.mp3 -t 0.4 start.wav");
+        assertSoundsLike("start.wav", "sweep.wav", startMs, 400);
+    }
+
     @Test
     void adtsWhoseRateChangesIsAsLongWhereverItsExcerptBegins() {
         bench.ffmpeg("-i tune.wav -t 3 first.aac -t 6 -ar 22050 second.aac");
