@@ -390,6 +390,30 @@ static void replace_what_tasks_read_again_in_part(void) {
   put("/b/data", "new");
 }
 
+/* Only the last of these ranges is what its parent had read. */
+static dw_bytes read_ranges_backwards_in_a_task(size_t index, void *count) {
+  static char text[3];
+  (void)index;
+  dw_object object = dw_open("b/data");
+  for (int i = *(int *)count - 1; i >= 0; i--) dw_read(object, i * (sizeof text + 1), text, sizeof text);
+  return (dw_bytes){(uint8_t *)text, sizeof text};
+}
+
+static void replace_after_ranges_of_a_task(int count) {
+  char text[3];
+  dw_object object = dw_open("b/data");
+  dw_read(object, 0, text, sizeof text);
+  dw_close(object);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  dw_fork(1, read_ranges_backwards_in_a_task, &count);
+  put("/b/data", "new");
+}
+
+static void replace_after_eight_ranges(void) { replace_after_ranges_of_a_task(8); }
+
+static void replace_after_nine_ranges(void) { replace_after_ranges_of_a_task(9); }
+
 static void replace_what_a_task_read_again_with_a_gap(void) {
   char text[3];
   dw_read(dw_open("b/data"), 0, text, sizeof text);
@@ -427,6 +451,17 @@ static void swap_again_after_a_refusal(void) {
   CHECK(!swap(open_before_a_marker()));
   CHECK(swap(dw_open("b/data")));
   dw_delete("b/marker");
+}
+
+static void swap_again_with_a_saved_log(void) {
+  int log = open("/b/log", O_WRONLY | O_CREAT | O_TRUNC);
+  CHECK(write(log, "began", 5) == 5 && fsync(log) == 0);
+  swap_again_after_a_refusal();
+}
+
+static void swap_again_with_an_unsaved_log(void) {
+  CHECK(write(open("/b/log", O_WRONLY | O_CREAT | O_TRUNC), "began", 5) == 5);
+  swap_again_after_a_refusal();
 }
 
 static void swap_unread_after_a_refusal(void) {
@@ -822,6 +857,8 @@ int main(int argc, char **argv) {
                CASE(replace_what_tasks_read_again), CASE(replace_what_tasks_read_again_in_part),
                CASE(replace_what_a_task_read_again_with_a_gap), CASE(edit_what_tasks_read_of_two_versions),
                CASE(swap_again_after_a_refusal), CASE(swap_unread_after_a_refusal), CASE(swap_after_a_stale_read_without_a_refusal),
+               CASE(replace_after_eight_ranges), CASE(replace_after_nine_ranges),
+               CASE(swap_again_with_a_saved_log), CASE(swap_again_with_an_unsaved_log),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

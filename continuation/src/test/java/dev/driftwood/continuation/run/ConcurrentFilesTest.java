@@ -120,12 +120,34 @@ class ConcurrentFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"replace_what_tasks_read_again", "swap_again_after_a_refusal"})
+    @ValueSource(
+            strings = {"replace_what_tasks_read_again", "swap_again_after_a_refusal", "swap_again_with_a_saved_log"})
     void aProgramThatHasReadTheNewerVersionMayReplaceIt(String name) {
         objects.put("b/data", "old".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter(name)).isInstanceOf(Outcome.Succeeded.class);
         assertThat(textOf("b/data")).isEqualTo("new");
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A program that reads again after losing a race can still get a conflict",
+            with = "code=conflict")
+    void aConditionalWriteMayBeTriedAgainWhileAnUnrelatedFileIsUnsaved() {
+        aProgramThatHasReadTheNewerVersionMayReplaceIt("swap_again_with_an_unsaved_log");
+    }
+
+    @Test
+    void aTasksEighthRangeCountsAsReadAgain() {
+        assertReplacesALongerVersion("replace_after_eight_ranges");
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A program that reads again after losing a race can still get a conflict",
+            with = "code=conflict")
+    void aTasksNinthRangeCountsAsReadAgain() {
+        assertReplacesALongerVersion("replace_after_nine_ranges");
     }
 
     @Test
@@ -418,16 +440,28 @@ class ConcurrentFilesTest {
         });
     }
 
+    private void assertReplacesALongerVersion(String name) {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter(name, effect -> effect.key().equals("b/turn"), "b/data", "another".repeat(6)))
+                .isInstanceOf(Outcome.Succeeded.class);
+        assertThat(textOf("b/data")).isEqualTo("new");
+    }
+
     private Outcome besideAnotherWriter(String name) {
         return besideAnotherWriter(name, effect -> effect.key().equals("b/turn"), "b/data");
     }
 
     private Outcome besideAnotherWriter(String name, Predicate<Effect> comesBefore, String key) {
+        return besideAnotherWriter(name, comesBefore, key, "another");
+    }
+
+    private Outcome besideAnotherWriter(String name, Predicate<Effect> comesBefore, String key, String text) {
         return LocalRunner.onGuestThread(() -> {
             Step step = start(FILES, name);
             while (step instanceof Step.Yielded(var effect, var rest)) {
                 if (comesBefore.test(effect)) {
-                    objects.put(key, "another".getBytes(UTF_8));
+                    objects.put(key, text.getBytes(UTF_8));
                 }
                 Step.Yielded moved = effect instanceof Effect.Refetch ? (Step.Yielded) step : move(FILES, rest);
                 step = moved.rest().resume(answer(moved));

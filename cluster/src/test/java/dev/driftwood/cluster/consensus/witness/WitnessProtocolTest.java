@@ -387,6 +387,35 @@ class WitnessProtocolTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A revived node that restarts alone waits, and trust does not help",
+            with = "the wait has ended")
+    void trustEndsTheWaitOfASoleSurvivorThatHasRestarted() {
+        WitnessProtocol restarted = restartAsSoleSurvivor(Set.of(nodeId(1), nodeId(2)));
+
+        restarted.trustDisk();
+        node.runFor(A_WHILE.multipliedBy(4));
+
+        assertThat(restarted.isVouchedFor()).as("the wait has ended").isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void namingTheOthersAgainEndsTheWaitOfASoleSurvivorThatHasRestarted(boolean wasTrusted) {
+        Set<NodeId> gone = Set.of(nodeId(1), nodeId(2));
+        WitnessProtocol restarted = restartAsSoleSurvivor(gone);
+        if (wasTrusted) {
+            restarted.trustDisk();
+            node.runFor(A_WHILE);
+        }
+
+        restarted.giveUpOn(gone);
+        node.runFor(A_WHILE);
+
+        assertThat(restarted.isVouchedFor()).isTrue();
+    }
+
+    @Test
     void witnessesThatWereLongAbsentCountAsSoonAsTheyReturn() {
         node.map = Members.founded(6, 6);
         protocol.startWithNewDisk();
@@ -541,6 +570,20 @@ class WitnessProtocolTest {
         node.runFor(SYNC);
 
         assertThat(replies).hasSize(2).allMatch(Optional::isPresent);
+    }
+
+    private WitnessProtocol restartAsSoleSurvivor(Set<NodeId> gone) {
+        node.map = Members.founded(3, 3);
+        protocol.startWithNewDisk();
+        node.runFor(A_WHILE);
+        node.isReachable = Predicate.not(gone::contains);
+        protocol.giveUpOn(gone);
+        node.runFor(A_WHILE);
+        assertThat(protocol.isVouchedFor()).as("before the restart").isTrue();
+
+        WitnessProtocol restarted = restart(List.of());
+        node.runFor(A_WHILE);
+        return restarted;
     }
 
     private List<NodeId> startAndChooseWitnesses() {
