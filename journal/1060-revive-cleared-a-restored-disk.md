@@ -21,3 +21,7 @@ Only a node whose disk has been checked takes that word. Any other waits for `tr
 
 A rebooted node that revives nothing needs `trust` again, as it did before entry 630.
 A node that revives some group still takes the word, whether or not its disk has been checked. By reading, a restored one can then do the same to another of its shards, in a cluster of four or more. [Entry 1125](1125-reviving-one-shard-cleared-an-old-copy-of-another.md) staged and fixed that.
+
+## What was tried against it
+
+Another tester staged the same steps on three real nodes, once. `revive` revived nothing, the restored node went on waiting, and no key was served.

@@ -23,3 +23,7 @@ The case with the compute node still fails. That node now joins, before the move
 
 Two more look-ups in memory for each call to a witness.
 One of two nodes must still dial the other before it can be followed. In a test without seeds, two that had swapped addresses while the third was down never did, and served nothing.
+
+## What was tried against it
+
+Another tester restarted three real nodes at one another's addresses, once. They served, and had every saved object.
