@@ -3,9 +3,13 @@ package dev.driftwood.cluster.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Role;
+import dev.driftwood.testing.ExpectedToFail;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,16 +20,7 @@ class ChangedRolesTest {
     void aComputeNodeThatStoresAgainDoesNotWaitForTheWitnessesThatItOnceHad(boolean reboots, @TempDir Path folder)
             throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
-            Node node = cluster.node(3);
-            cluster.runUntil(() -> node.witnesses().size() == 3);
-            node.role = Role.COMPUTE;
-            cluster.publish();
-            List<Node> former = List.of(cluster.node(1), cluster.node(2));
-            Node first = cluster.startAnother();
-            Node second = cluster.startAnother();
-            cluster.want(cluster.node(0), first, second);
-            cluster.settle();
-            former.forEach(cluster::forget);
+            Node node = computeNodeWhoseWitnessesAreGone(cluster);
             node.stop();
             if (reboots) {
                 node.powerOff();
@@ -38,5 +33,38 @@ class ChangedRolesTest {
             cluster.runUntil(() -> node.hasRetired() || node.groups().isWaitingForWitnesses());
             assertThat(node.hasRetired()).as("it joins as a new member").isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A compute node that is killed just as it stores again can wait for ever",
+            with = "a new member")
+    void evenIfItIsKilledJustAfterItHasSavedTheMap(@TempDir Path folder) throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node node = computeNodeWhoseWitnessesAreGone(cluster);
+            node.powerOff();
+            node.role = Role.STORAGE;
+            cluster.publish();
+            new MapCache(node.folder).offer(new MapCache(cluster.node(0).folder).current());
+
+            node.start();
+
+            cluster.runUntil(() -> node.hasRetired() || node.groups().isWaitingForWitnesses());
+            assertThat(node.hasRetired()).as("it joins as a new member").isTrue();
+        }
+    }
+
+    private static Node computeNodeWhoseWitnessesAreGone(TestCluster cluster) throws IOException {
+        Node node = cluster.node(3);
+        cluster.runUntil(() -> node.witnesses().size() == 3);
+        node.role = Role.COMPUTE;
+        cluster.publish();
+        List<Node> former = List.of(cluster.node(1), cluster.node(2));
+        Node first = cluster.startAnother();
+        Node second = cluster.startAnother();
+        cluster.want(cluster.node(0), first, second);
+        cluster.settle();
+        former.forEach(cluster::forget);
+        return node;
     }
 }

@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import dev.driftwood.cluster.consensus.state.DiskReserve;
 import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.wire.DiskLevel;
+import dev.driftwood.cluster.consensus.wire.Headroom;
 import dev.driftwood.cluster.consensus.wire.SnapshotPage;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.testing.ExpectedToFail;
@@ -83,6 +85,31 @@ class OutOfRoomTest {
             cluster.runUntil(() -> !leader.hasRoomFor(Lineage.NO_STEP));
 
             assertThat(cluster.node(0).append("most")).isEqualTo(3);
+        }
+    }
+
+    /** The followers say that their disks are just above the reserve. */
+    @Test
+    @ExpectedToFail(issue = "A split can take the last room on a disk", with = "a split without room")
+    void aShardDoesNotSplitWhileItsDisksHaveNoRoomToRewriteItsHalves() throws Exception {
+        try (var cluster = clusterWithASavedWrite()) {
+            for (Node follower : List.of(cluster.node(1), cluster.node(2))) {
+                follower.tap(
+                        Raft.MESSAGE,
+                        (request, caller, real) -> real.handle(request, caller).toBuilder()
+                                .setHeadroom(Headroom.getDefaultInstance())
+                                .build());
+            }
+            Node leader = cluster.node(0);
+            cluster.runUntil(() -> {
+                leader.save("more");
+                return !Gates.hasHeadroomFor(leader.replica().orElseThrow(), 1);
+            });
+
+            assertThat(catchThrowable(
+                            () -> leader.groups().split(TestCluster.SHARD, Deadline.after(TestCluster.PATIENCE))))
+                    .as("the refusal of a split without room")
+                    .isInstanceOf(NotApplied.NoRoom.class);
         }
     }
 

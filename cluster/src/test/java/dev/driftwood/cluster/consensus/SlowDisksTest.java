@@ -20,10 +20,12 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lags;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -233,6 +235,27 @@ class SlowDisksTest {
 
             cluster.runUntil(() -> sound.leads()
                     || Gates.progress(sound.replica().orElseThrow()).getLastTerm() > term);
+        }
+    }
+
+    /** A node stands and votes only while it has a lease, and each of these has run out before it is granted. */
+    @Test
+    @ExpectedToFail(issue = "A shard that needs a very slow disk can elect nobody", with = "it may stand or vote")
+    void aDiskWhoseSyncsOutlastALeaseStillTakesPartInElections() throws Exception {
+        Duration sync = WitnessProtocol.LEASE.plusMillis(200);
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Witnesses witnesses = cluster.node(1).groups().witnesses();
+            var syncs = new AtomicInteger();
+            SlowSyncs.beforeLedger(witnesses, () -> {
+                Deadline.after(sync).pause(sync);
+                syncs.incrementAndGet();
+            });
+            cluster.runUntil(() -> syncs.get() > 0);
+
+            cluster.runUntil(() -> witnesses.isVouchedFor() || syncs.get() > 1);
+
+            assertThat(witnesses.awaitVouchedFor()).as("it may stand or vote").isTrue();
         }
     }
 

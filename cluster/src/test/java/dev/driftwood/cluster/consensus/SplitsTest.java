@@ -12,6 +12,7 @@ import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,8 +165,36 @@ class SplitsTest {
 
     @Test
     void aLastCopyThatSleptThroughASplitIsPreferredToANewcomerThatHasOnlyOneHalf() throws Exception {
-        until(() -> has(
-                c, SHARD, own -> own.context().equals(a.replica().orElseThrow().context())));
+        splitWhileCSleepsAndBeginAMove();
+
+        reviveFromC();
+
+        cluster.want(c);
+        assertEveryKeyRisesTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A revival after a split can lose writes that a survivor has",
+            with = "the newcomer's write")
+    void theHalfThatTheNewcomerHasKeepsItsLaterWrites() throws Exception {
+        String key = KEYS.stream()
+                .filter(any -> HashRange.ALL.lowerHalf().contains(KeyHash.of(any)))
+                .findFirst()
+                .orElseThrow();
+        splitWhileCSleepsAndBeginAMove();
+        assertThat(raise(key)).isEqualTo(2);
+        assertThat(read(key, a)).isEqualTo(2);
+        until(() -> isLevelWithA(outsider));
+
+        reviveFromC();
+
+        cluster.want(c);
+        assertThat(read(key, outsider)).as("the newcomer's write").isEqualTo(2);
+    }
+
+    private void splitWhileCSleepsAndBeginAMove() throws GroupFailure {
+        until(() -> isLevelWithA(c));
         c.stop();
         split();
         until(() -> hasSplit(a));
@@ -173,11 +202,13 @@ class SplitsTest {
         outsider.holdsItsFiles = false;
         cluster.want(a, c, outsider);
         cluster.runUntil(() -> hasSplit(outsider));
+    }
 
-        reviveFromC();
-
-        cluster.want(c);
-        assertEveryKeyRisesTo(2);
+    private boolean isLevelWithA(Node node) {
+        return has(
+                node,
+                SHARD,
+                own -> own.context().equals(a.replica().orElseThrow().context()));
     }
 
     @Test

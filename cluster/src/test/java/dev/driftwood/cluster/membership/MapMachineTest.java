@@ -12,6 +12,7 @@ import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.membership.wire.MapCommand;
 import dev.driftwood.cluster.membership.wire.MapResult.Refusal;
 import dev.driftwood.cluster.membership.wire.Report;
+import dev.driftwood.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +139,14 @@ class MapMachineTest {
 
         grown.join(Members.storage(3, 3));
         assertThat(grown.settle().status().settled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(issue = "A change of role can leave too few storage nodes", with = "the change of role")
+    void aChangeOfRoleThatLeavesTooFewStorageNodesIsRefusedLikeADrain() {
+        assertThat(cluster.join(new Member(s0.id(), Role.COMPUTE, s0.rack(), s0.address())))
+                .as("the change of role")
+                .isEqualTo(Refusal.TOO_FEW_NODES);
     }
 
     @Test
