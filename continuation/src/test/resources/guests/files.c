@@ -414,6 +414,11 @@ static void replace_after_eight_ranges(void) { replace_after_ranges_of_a_task(8)
 
 static void replace_after_nine_ranges(void) { replace_after_ranges_of_a_task(9); }
 
+static void replace_with_an_old_descriptor(void) {
+  dw_open("b/data");
+  replace_after_eight_ranges();
+}
+
 static void replace_what_a_task_read_again_with_a_gap(void) {
   char text[3];
   dw_read(dw_open("b/data"), 0, text, sizeof text);
@@ -857,7 +862,7 @@ int main(int argc, char **argv) {
                CASE(replace_what_tasks_read_again), CASE(replace_what_tasks_read_again_in_part),
                CASE(replace_what_a_task_read_again_with_a_gap), CASE(edit_what_tasks_read_of_two_versions),
                CASE(swap_again_after_a_refusal), CASE(swap_unread_after_a_refusal), CASE(swap_after_a_stale_read_without_a_refusal),
-               CASE(replace_after_eight_ranges), CASE(replace_after_nine_ranges),
+               CASE(replace_after_eight_ranges), CASE(replace_after_nine_ranges), CASE(replace_with_an_old_descriptor),
                CASE(swap_again_with_a_saved_log), CASE(swap_again_with_an_unsaved_log),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),

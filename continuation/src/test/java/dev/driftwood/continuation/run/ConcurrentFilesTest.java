@@ -151,6 +151,14 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A program that reads again after losing a race can still get a conflict",
+            with = "code=conflict")
+    void anOutdatedDescriptorThatNoTaskReadsIsNoConflict() {
+        assertReplacesALongerVersion("replace_with_an_old_descriptor");
+    }
+
+    @Test
     void theSdkMayCreateObjectsFromTheVersionThatItOpened() {
         objects.put("b/data", "old".getBytes(UTF_8));
 
