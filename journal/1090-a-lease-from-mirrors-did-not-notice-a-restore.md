@@ -20,3 +20,8 @@ Two cases of `CatalogTest` let the node reach only mirrors. Both failed without 
 ## Cost
 
 No message and no format changes. Mirrors show a restore only for segments that have changed since, and only if the clock that made the change is later than those that made the undone ones. The primary needs neither.
+
+## What was tried against it
+
+A tester made and revoked 429 keys in two runs, while the clocks of two compute nodes stepped by up to 400 days either way and each storage node was paused in turn. All 5,859 answers to a revoked key were refusals.
+No restore, revival or trigger was tried.

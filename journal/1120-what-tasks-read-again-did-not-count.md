@@ -21,3 +21,7 @@ The case `replace_what_tasks_read_again` of `ConcurrentFilesTest.aProgramThatHas
 A task's continuation and ending have a few more bytes for each range, and both formats have changed. Only a task's first eight separate ranges of a file count, so a program that needs more can still fail as `conflict`.
 That stays open, and `ConcurrentFilesTest.aTasksNinthRangeCountsAsReadAgain` is expected to fail.
 So is `anOutdatedDescriptorThatNoTaskReadsIsNoConflict`: a fork under a lock counts as reading every outdated file that is still open. The author of those tests found that while writing them.
+
+## What was tried against it
+
+A tester ran six counters on three nodes, 24 calls each, whose tasks read the newer version, the older one or both, with and without a lock. None lost an update, and the case above had no conflict.

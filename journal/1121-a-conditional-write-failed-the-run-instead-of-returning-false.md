@@ -20,3 +20,8 @@ The case `swap_again_after_a_refusal` of `ConcurrentFilesTest.aProgramThatHasRea
 
 The continuation's format has changed. The write is still a `conflict` if the program has unsaved changes, or has created a file since the outdated read, since those may hold what it read.
 That stays open. `ConcurrentFilesTest.aConditionalWriteMayBeTriedAgainWhileAnUnrelatedFileIsUnsaved` shows the first of the two, and is expected to fail.
+
+## What was tried against it
+
+Counters that try again under the lock, after its release or under the next one each counted 24 of 24 calls on three nodes. One that answered the refusal with an unconditional write got conflicts, and lost nothing.
+But a refusal could [hide an outdated read of another object](1135-a-refusal-hid-an-outdated-read-of-another-object.md). And a program that ignores the false, and saves nothing more, now succeeds without its write.

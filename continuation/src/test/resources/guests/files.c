@@ -480,6 +480,18 @@ static void swap_after_a_stale_read_without_a_refusal(void) {
   swap(dw_open("b/data"));
 }
 
+static void swap_again_after_another_stale_read_and_the_release(void) {
+  char text[3];
+  dw_put("b/other", "old", 3, NULL);
+  dw_object other = dw_open("b/other"), object = dw_open("b/data");
+  dw_put("b/other", "new", 3, NULL);
+  let_another_write();
+  CHECK(mkdir("/b/lock", 0777) == 0);
+  dw_read(other, 0, text, sizeof text);
+  CHECK(!swap(object) && rmdir("/b/lock") == 0);
+  swap(dw_open("b/data"));
+}
+
 static void cut_into_new_objects(void) {
   char text[3];
   dw_object object = dw_open("b/data");
@@ -864,6 +876,7 @@ int main(int argc, char **argv) {
                CASE(swap_again_after_a_refusal), CASE(swap_unread_after_a_refusal), CASE(swap_after_a_stale_read_without_a_refusal),
                CASE(replace_after_eight_ranges), CASE(replace_after_nine_ranges), CASE(replace_with_an_old_descriptor),
                CASE(swap_again_with_a_saved_log), CASE(swap_again_with_an_unsaved_log),
+               CASE(swap_again_after_another_stale_read_and_the_release),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),

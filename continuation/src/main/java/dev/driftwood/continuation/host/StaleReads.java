@@ -163,6 +163,10 @@ final class StaleReads {
                 remove(suspect);
             }
         }
+        if (!suspects.isEmpty()) {
+            // None is looked up after the first stale one, so forgiving that would let these pass unchecked.
+            refusedVersion = 0;
+        }
     }
 
     /** The lock that was taken last has only now been created, so another may have held it since they were checked. */

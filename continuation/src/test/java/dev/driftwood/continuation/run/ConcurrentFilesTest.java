@@ -228,6 +228,7 @@ class ConcurrentFilesTest {
                 "replace_what_a_task_read_again_with_a_gap",
                 "edit_what_tasks_read_of_two_versions",
                 "swap_unread_after_a_refusal",
+                "swap_again_after_another_stale_read_and_the_release",
                 "swap_after_a_stale_read_without_a_refusal",
                 "edit_what_the_sdk_read",
                 "edit_what_the_sdk_mapped",
