@@ -256,6 +256,11 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1034](1034-a-former-storage-node-waited-for-old-witnesses.md) | A former storage node waited for its old witnesses |
 | [1060](1060-revive-cleared-a-restored-disk.md) | `revive` cleared a restored disk, and said that it had revived nothing |
 | [1061](1061-a-moved-node-whose-address-was-taken.md) | A moved node was never reached if another had taken its address |
+| [1100](1100-a-revival-took-a-neighbour-for-a-child.md) | A revival took a shard's neighbour for its child |
+| [1125](1125-reviving-one-shard-cleared-an-old-copy-of-another.md) | Reviving one shard cleared an old copy of another |
+| [1126](1126-a-log-that-failed-during-a-long-append-hung.md) | A log that failed during a long append hung |
+| [1127](1127-a-nearly-full-disk-took-no-small-state.md) | A nearly full disk took no small state |
+| [1140](1140-a-revived-node-waits-after-a-restart.md) | A revived node waits after a restart, and `trust` does not end that |
 
 ### Continuations, files and the sandbox
 
@@ -313,6 +318,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) | The SDK could not create objects from the version that it had opened |
 | [1021](1021-an-object-beside-a-folder-could-not-be-replaced.md) | An object beside a folder of its name could not be replaced by a rename |
 | [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
+| [1120](1120-what-tasks-read-again-did-not-count.md) | What tasks read again did not count |
+| [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) | A conditional write failed the run instead of returning false |
 
 ### Buckets, the gateway and the clients
 
@@ -379,6 +386,9 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1049](1049-resent-copies-slowed-each-other.md) | Resent copies slowed each other down (partly mended) |
 | [1050](1050-urls-with-dot-segments-got-403.md) | A rendition's URL got 403 if its key had a dot segment |
 | [1070](1070-resent-completions-got-their-errors-in-turn.md) | Resent completions of an upload got their errors in turn |
+| [1090](1090-a-lease-from-mirrors-did-not-notice-a-restore.md) | A lease from mirrors did not notice a restore |
+| [1101](1101-an-authority-without-its-serials-made-an-empty-list.md) | An authority without its serials made an empty list of revocations |
+| [1110](1110-resent-copies-got-their-errors-in-turn.md) | Resent copies got their errors in turn |
 
 ### Invocations, triggers and admission
 
@@ -526,6 +536,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1053](1053-a-pngs-gamma-was-ignored.md) | A PNG's gamma was ignored |
 | [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
 | [1080](1080-joined-flacs-and-chained-oggs.md) | Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case) |
+| [1111](1111-a-seek-near-a-chains-join-gave-the-wrong-sound.md) | A seek near a chained Ogg's join gave the wrong sound |
 
 ### The checks themselves
 
