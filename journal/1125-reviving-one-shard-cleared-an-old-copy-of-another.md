@@ -21,3 +21,7 @@ The operator trusts a node that was not restored. One that was is stopped and na
 ## Cost
 
 In a cluster of four or more, a survivor that has rebooted and has too few witnesses left now usually needs `trust` before `revive`. The refusal takes up to 25 s.
+
+## What was tried against it
+
+Another tester had found the same on four real nodes: 11 of 24 keys went back to their first version, and used later ones again. With the fix, `revive` refused and every key answered 503. Each was one run.

@@ -29,7 +29,7 @@ which tells the client to send the work again under a new id.
 It also cost two rows, of 34 bytes in all, for each invocation in each shard that it wrote to. They last a day, in clusters that are never revived too. And W refused an id that was rightly used again, as a trigger's is when
 a revival gives out its serial anew.
 
-**Ask every shard.** This was built next, in 325 lines, and was not merged. W kept each id that wrote there for a day. A revived home's leader had every shard refuse the sequence numbers that it might have lost, and list
+**Ask every shard.** Commit d6a4fe7e built this next, in 325 lines, and it was not kept. W kept each id that wrote there for a day. A revived home's leader had every shard refuse the sequence numbers that it might have lost, and list
 their ids. Until all had answered it took no new id, and afterwards it refused those ids with 409, which says nothing of other sends. The same four nodes, with two more cases:
 
 | The invocation | With it |

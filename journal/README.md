@@ -320,6 +320,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
 | [1120](1120-what-tasks-read-again-did-not-count.md) | What tasks read again did not count |
 | [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) | A conditional write failed the run instead of returning false |
+| [1135](1135-a-refusal-hid-an-outdated-read-of-another-object.md) | A refusal hid an outdated read of another object |
 
 ### Buckets, the gateway and the clients
 
