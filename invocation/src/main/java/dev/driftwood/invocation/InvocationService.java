@@ -20,6 +20,7 @@ import dev.driftwood.invocation.attempt.StoreEffects;
 import dev.driftwood.invocation.function.EngineChoice;
 import dev.driftwood.invocation.function.FunctionService;
 import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.home.Census;
 import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeMachine;
 import dev.driftwood.invocation.home.Homes;
@@ -121,6 +122,7 @@ public final class InvocationService implements AutoCloseable {
     private final InvocationAdmission admission;
     private final ShardCircuitBreaker breaker;
     private final LocalHomes localHomes;
+    private final Runnable censuses;
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("invocation-ticker").factory());
     private volatile boolean isWarm;
@@ -241,6 +243,9 @@ public final class InvocationService implements AutoCloseable {
                         Thread::startVirtualThread,
                         System::nanoTime));
 
+        var census = new Census(cluster.groups(), cluster.maps());
+        censuses = () -> cluster.groups().replicas().forEach(census::review);
+
         cluster.groups().register(new HomeMachine());
         shipping.deliverTo(host);
         tasks.startOn(host);
@@ -307,6 +312,7 @@ public final class InvocationService implements AutoCloseable {
             reports.send();
             breaker.tick();
             localHomes.review(isWarm);
+            censuses.run();
             hasBacklog = localHomes.hasBacklog() && slowStart.startOver();
         } catch (RuntimeException | Error e) {
             // A node that led homes and no longer watched them would leave invocations unanswered for ever.

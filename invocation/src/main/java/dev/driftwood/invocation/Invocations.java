@@ -234,6 +234,10 @@ public final class Invocations {
                         .map(obstacle -> refuse(request, obstacle))
                         .orElseGet(() -> new InvocationReply.Refused(Reason.CONFLICT, "its event is not waiting"));
             }
+            if (verdict.getEntry().getIsLost()) {
+                return new InvocationReply.Refused(
+                        Reason.CONFLICT, "an earlier send of this id wrote, and a revival has lost its record");
+            }
             flow.ifPresent(admitted -> host.observeCommit(admitted, send.commitLatency()));
             var digest = Digests.ofRequest(request.getCode().getFunction(), request.getArguments());
             if (!verdict.getEntry().getRequestDigest().equals(digest)) {

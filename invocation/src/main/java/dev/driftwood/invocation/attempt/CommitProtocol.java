@@ -49,7 +49,9 @@ public record CommitProtocol(StoreEffects store, Steps steps) {
             store.requireWritable(mutation.key());
             steps.intend(attempt, intent);
         }
-        WriteId id = attempt.number().write(history.step());
+        WriteId id = attempt.request().hasOrigin()
+                ? attempt.number().write(history.step())
+                : attempt.number().write(history.step(), attempt.id());
         history.advance(intent);
         Inheritance inherited = attempt.request().getOrigin().getInheritance();
         boolean isApplied = history.step() == inherited.getIntents() && inherited.getLastWriteVersion() != 0;

@@ -244,6 +244,22 @@ class Entries {
             save(counters.toBuilder().setPeriod(Math.max(period, counters.getPeriod())));
         }
 
+        void enterEra(int era) {
+            Counters counters = counters();
+            if (counters.getEra() < era) {
+                boolean hasCounted = counters.getCountedEra() == counters.getEra();
+                save(counters.toBuilder()
+                        .setEra(era)
+                        .setFirstLost(hasCounted ? counters.getNextSequence() : counters.getFirstLost()));
+            }
+        }
+
+        void completeCensus(int era) {
+            if (counters().getEra() == era) {
+                save(counters().toBuilder().setCountedEra(era));
+            }
+        }
+
         void setFence(long name) {
             Counters counters = counters();
             if (counters.getLastFence() != name) {

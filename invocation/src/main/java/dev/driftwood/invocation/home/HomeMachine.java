@@ -104,7 +104,7 @@ public final class HomeMachine implements Machine {
         Verdict.Builder verdict = Verdict.newBuilder();
         new Entries(state)
                 .named(id.toStringUtf8())
-                .filter(entry -> !entry.getSuspension().getPrecedesStart())
+                .filter(entry -> !entry.getSuspension().getPrecedesStart() && !entry.getIsLost())
                 .ifPresent(verdict::setEntry);
         return Ledger.within(mostBytes, verdict.build()).toByteString();
     }

@@ -170,6 +170,10 @@ public final class Homes {
         KeyHash home = InvocationIds.homeOf(request.getId());
         try {
             Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));
+            if (verdict.getAwaitsCensus()) {
+                throw new HomeUnreachable(
+                        false, new NotApplied("it has been revived, and has yet to hear every shard"));
+            }
             stamps.put(shardOf.apply(home), verdict.getStamp());
             return verdict.getWithheldBytes() == 0 ? verdict : withItsEntry(request.getId(), verdict);
         } catch (HomeUnreachable e) {

@@ -1,5 +1,6 @@
 package dev.driftwood.invocation.home;
 
+import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.KeyHash;
@@ -43,6 +44,10 @@ public record InvocationNumber(KeyHash home, long series, long sequence) {
                 .setSeries(series)
                 .setSequence(sequence)
                 .build();
+    }
+
+    public WriteId write(int step, String id) {
+        return new WriteId(series, sequence, step, Census.prefixOf(home.value()).concat(ByteString.copyFromUtf8(id)));
     }
 
     public WriteId write(int step) {

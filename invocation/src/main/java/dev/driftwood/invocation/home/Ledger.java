@@ -102,6 +102,9 @@ final class Ledger {
 
     /** Any command may be repeated, however late. At worst that moves the moment at which home gives up. */
     Verdict apply(Command command) {
+        if (era.number() > 0) {
+            entries.enterEra(era.number());
+        }
         if (era.number() > 0 && command.hasAddressee() && isLost(command.getAddressee())) {
             return DENIED;
         }
@@ -119,6 +122,7 @@ final class Ledger {
             case RESUME -> resume(command.getResume());
             case EXPIRE -> expire(command.getExpire());
             case FENCE -> fence(command.getFence());
+            case LOST -> noteLost(command.getLost());
             case KIND_NOT_SET -> throw new IllegalStateException("a command from a newer version: " + command);
         };
     }
@@ -135,6 +139,9 @@ final class Ledger {
         Optional<Entry> known = entries.named(request.getId());
         if (known.isEmpty() && isStale(accept.getStamp())) {
             return Verdict.newBuilder().setIsStale(true).build();
+        }
+        if (known.isEmpty() && !request.hasOrigin() && entries.counters().getCountedEra() < era.number()) {
+            return Verdict.newBuilder().setAwaitsCensus(true).build();
         }
         if (known.isEmpty() && !deliveries.begin(request)) {
             return DENIED;
@@ -171,6 +178,24 @@ final class Ledger {
         Counters counters = entries.counters();
         Stamp own = stamp.getSeries() == seriesOf(counters) ? stamp : Stamp.getDefaultInstance();
         return own.getPeriod() < counters.getLeastPeriod() || own.getFences() < counters.getFences();
+    }
+
+    private Verdict noteLost(Command.Lost lost) {
+        for (String id : lost.getIdsList()) {
+            if (entries.named(id).isEmpty()) {
+                Entry entry = entries.add(Entry.newBuilder()
+                        .setSeries(seriesOf(entries.counters()))
+                        .setRequest(Request.newBuilder().setId(id))
+                        .setIsLost(true));
+                entries.end(
+                        entry,
+                        entry.toBuilder()
+                                .setEndedInPeriod(entries.counters().getPeriod())
+                                .build());
+            }
+        }
+        entries.completeCensus(lost.getCompletesEra());
+        return DENIED;
     }
 
     private Verdict fence(long name) {

@@ -47,6 +47,7 @@ final class Ageing {
         });
         forgetRetiredTickets();
         forgetMultipartEnds();
+        forgetAliases();
         collectSince(now - tick.getKeepReplacedMillis());
         dropStrays();
         return rowsLeft == 0;
@@ -98,6 +99,18 @@ final class Ageing {
                 return;
             }
             state.setEndsForgottenThrough(row.key());
+        }
+    }
+
+    private void forgetAliases() {
+        ByteString first = Keys.aliasSince(0);
+        ByteString from = state.getAliasesForgottenThrough().isEmpty() ? first : state.getAliasesForgottenThrough();
+        for (var row : table.scan(from, Keys.aliasSince(Math.max(0, state.getClock() - Aliases.LIFE.toMillis())))) {
+            if (!drop(row.key())) {
+                return;
+            }
+            table.delete(Keys.alias(row.key().substring(first.size())));
+            state.setAliasesForgottenThrough(row.key());
         }
     }
 

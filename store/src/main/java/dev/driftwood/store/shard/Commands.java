@@ -71,6 +71,7 @@ public final class Commands {
                 .setSequence(id.sequence())
                 .setStep(id.step())
                 .setMark(mark)
+                .setAlias(id.alias())
                 .build();
     }
 

@@ -91,6 +91,14 @@ final class Keys {
         return numbered('b', segment);
     }
 
+    static ByteString alias(ByteString alias) {
+        return numbered('i').concat(alias);
+    }
+
+    static ByteString aliasSince(long clock) {
+        return numbered('j', clock);
+    }
+
     static ByteString mark(long writer) {
         return numbered('m', writer);
     }

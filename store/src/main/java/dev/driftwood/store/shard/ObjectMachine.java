@@ -115,6 +115,10 @@ public final class ObjectMachine implements Machine {
             case FENCE -> fence(command.getFence(), table, context);
             case RESTORE_FENCES -> restoreFences(command.getRestoreFences(), table, state, context);
             case ABORT_MULTIPART -> ended(MultipartEnds.abort(table, state.getClock(), command.getAbortMultipart()));
+            case CENSUS ->
+                Applied.newBuilder()
+                        .setCensus(Aliases.census(table, state, command.getCensus())
+                                .setLastHash(context.range().last()));
             case SEVERAL -> {
                 Applied.Builder all = Applied.newBuilder();
                 for (Command each : command.getSeveral().getCommandsList()) {
@@ -188,6 +192,9 @@ public final class ObjectMachine implements Machine {
         if (earlier.isPresent()) {
             return ended(earlier.get());
         }
+        if (Aliases.isLost(state, write.getNumbered())) {
+            return ended(new WriteResult.Forgotten());
+        }
         if (mayLackItsFence(write, state, context)) {
             return Applied.newBuilder().setUnfencedEra(Era.of(context.index()).number());
         }
@@ -200,6 +207,9 @@ public final class ObjectMachine implements Machine {
             MultipartEnds.remember(table, write.getCompletes(), result);
         }
         if (write.hasNumbered()) {
+            if (result instanceof WriteResult.Written) {
+                Aliases.note(table, state, write.getNumbered());
+            }
             WriteOnce.remember(table, idOf(write.getNumbered()), result);
         } else {
             table.put(ticketKey(write), Results.encode(result).toByteString());
