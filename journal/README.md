@@ -390,6 +390,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1090](1090-a-lease-from-mirrors-did-not-notice-a-restore.md) | A lease from mirrors did not notice a restore |
 | [1101](1101-an-authority-without-its-serials-made-an-empty-list.md) | An authority without its serials made an empty list of revocations |
 | [1110](1110-resent-copies-got-their-errors-in-turn.md) | Resent copies got their errors in turn |
+| [691](691-a-download-asked-silent-holders-twice.md) | A download asked its silent holders twice |
 
 ### Invocations, triggers and admission
 

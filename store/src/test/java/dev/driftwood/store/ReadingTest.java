@@ -144,4 +144,27 @@ class ReadingTest extends StoreScenario {
             assertThat(node.read(NAME)).isEqualTo(CONTENT);
         }
     }
+
+    /** Only the shard can say that it is down. Asking three silent holders twice first would take six seconds. */
+    @Test
+    void aReadWhoseHoldersAreAllSilentAsksItsShardAfterOneRoundOfThem() throws IOException {
+        putOnAllThree(CONTENT);
+        outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
+        var paused = List.of(rig.addPaused("r1"), rig.addPaused("r2"), rig.addPaused("r3"));
+        rig.setRoster(paused);
+        while (!paused.stream().allMatch(outsider.transport()::isUnresponsive)) {
+            assertReadFailsAfter(Duration.ofSeconds(3));
+        }
+        int lookUps = rig.log.queries();
+
+        assertReadFailsAfter(Duration.ofMillis(5900));
+
+        assertThat(rig.log.queries()).isGreaterThan(lookUps);
+    }
+
+    private void assertReadFailsAfter(Duration patience) {
+        ByteBuffer twoBlocks = ByteBuffer.allocate(2 * BLOCK_BYTES);
+        assertThatThrownBy(() -> outsider.store().read(NAME, 1, MIB, twoBlocks, Deadline.after(patience)))
+                .isInstanceOf(StoreException.Unavailable.class);
+    }
 }

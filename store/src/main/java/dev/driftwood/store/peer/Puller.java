@@ -120,6 +120,12 @@ public final class Puller {
         return Optional.empty();
     }
 
+    /** Whether the file has other holders, and none of them has been heard from lately. It never blocks. */
+    public boolean areAllSilent(StoredFile file) {
+        List<Source> sources = sources(file, Optional.empty());
+        return !sources.isEmpty() && sources.stream().map(Source::node).allMatch(transport::isUnresponsive);
+    }
+
     /** The load on the disk of the holder that a pull would ask first. It never blocks. */
     public Optional<DiskLoad> diskLoadFor(StoredFile file) {
         return sources(file, Optional.empty()).stream().findFirst().map(source -> transport.diskLoadOf(source.node()));

@@ -117,7 +117,9 @@ final class VersionReader implements ObjectReader {
     /** Copies that are all damaged within one chunk, but in different blocks, still make a whole. */
     private boolean readBlockByBlock(StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
         int length = into.remaining();
-        if (offset % BLOCK_BYTES + length <= BLOCK_BYTES || node.disks().isAnyStalled(key)) {
+        if (offset % BLOCK_BYTES + length <= BLOCK_BYTES
+                || node.disks().isAnyStalled(key)
+                || node.puller().areAllSilent(file)) {
             return false;
         }
         for (int done = 0; done < length; ) {
