@@ -261,6 +261,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1126](1126-a-log-that-failed-during-a-long-append-hung.md) | A log that failed during a long append hung |
 | [1127](1127-a-nearly-full-disk-took-no-small-state.md) | A nearly full disk took no small state |
 | [1140](1140-a-revived-node-waits-after-a-restart.md) | A revived node waits after a restart, and `trust` does not end that |
+| [692](692-a-revival-took-a-neighbour-for-a-child.md) | A revival took a neighbour for a child, and stranded half a shard |
 
 ### Continuations, files and the sandbox
 

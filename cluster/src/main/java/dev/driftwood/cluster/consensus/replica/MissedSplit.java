@@ -32,10 +32,19 @@ record MissedSplit(HashRange range, ShardId child) {
                                 left.first(),
                                 map.rangeAround(new KeyHash(other.firstHash())).last()))
                         .filter(range -> shard.range().contains(new KeyHash(range.last())))
+                        .filter(range -> !shard.range().equals(HashRange.ALL) || !reachesNextFounder(range, id, map))
                         .map(range -> new MissedSplit(range, new ShardId(Math.toIntExact(id.value() + range.parts()))))
                         .filter(split -> map.shards()
                                 .contains(new Shard(
                                         split.child, split.range.upperHalf().first())))
                         .findFirst());
+    }
+
+    /** The first map's shards are numbered in order. Only if there was just one is the next number a child's. */
+    private static boolean reachesNextFounder(HashRange range, ShardId id, ClusterMap map) {
+        return range.parts() > 1
+                && map.rangeOf(new ShardId(id.value() + 1))
+                        .filter(next -> range.contains(new KeyHash(next.first())))
+                        .isPresent();
     }
 }
