@@ -70,6 +70,20 @@ final class Preconditions {
         return Condition.ALWAYS;
     }
 
+    /** For a write that will replace this version and no other. */
+    static void require(Condition condition, ObjectVersion object) throws RequestFailure {
+        boolean holds = switch (condition) {
+            case Condition.Always _, Condition.Present _ -> true;
+            case Condition.Absent _ -> false;
+            case Condition.VersionIs(long version) -> object.version() == version;
+            case Condition.EtagIs(String etag) -> object.etag().equals(etag);
+            case Condition.EtagIsNot(String etag) -> !object.etag().equals(etag);
+        };
+        if (!holds) {
+            throw failed();
+        }
+    }
+
     static Condition matching(String etag) {
         return etag.equals(EntityTags.ANY) ? Condition.PRESENT : new Condition.EtagIs(EntityTags.unquote(etag));
     }

@@ -1,9 +1,12 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.auth.Caller;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.ObjectName;
@@ -14,6 +17,8 @@ import java.io.IOException;
 /** Makes a new version of an object, from a request's body or from another object. */
 final class Writes {
     static final String DIRECTIVE = "x-amz-metadata-directive";
+
+    private static final int MAX_SELF_COPIES = 5;
 
     private final Storage storage;
     private final Copies copies;
@@ -36,7 +41,28 @@ final class Writes {
                 && !ObjectHeaders.toMetadata(request).user().isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
         }
-        Slice source = CopySource.open(storage, request);
+        if (!CopySource.nameIn(request).equals(name)) {
+            return copy(name, request, condition, CopySource.open(storage, request));
+        }
+        // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
+        Deadline deadline = Api.deadline();
+        for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
+            Slice source = CopySource.open(storage, request);
+            Preconditions.require(condition, source.object());
+            try {
+                return copy(
+                        name, request, new Condition.VersionIs(source.object().version()), source);
+            } catch (RequestFailure failure) {
+                if (failure.code() != ErrorCode.PRECONDITION_FAILED) {
+                    throw failure;
+                }
+            }
+        }
+        throw ErrorCode.SERVICE_UNAVAILABLE.because(
+                "The object changed while it was copied onto itself. The copy was not applied: send it again.");
+    }
+
+    private Response copy(ObjectName name, Request request, Condition condition, Slice source) throws IOException {
         Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
             case "COPY" -> source.object().metadata();
             case "REPLACE" -> ObjectHeaders.toMetadata(request);

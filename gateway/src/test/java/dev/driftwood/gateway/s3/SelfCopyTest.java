@@ -1,0 +1,127 @@
+package dev.driftwood.gateway.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.driftwood.cluster.Budget;
+import dev.driftwood.cluster.load.AdmissionController;
+import dev.driftwood.gateway.auth.Caller;
+import dev.driftwood.gateway.auth.Permissions;
+import dev.driftwood.gateway.http.Request;
+import dev.driftwood.gateway.http.RequestFailure;
+import dev.driftwood.gateway.http.Target;
+import dev.driftwood.gateway.route.RequestAdmission;
+import dev.driftwood.invocation.function.Grants;
+import dev.driftwood.store.ObjectStore;
+import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.object.Metadata;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.object.ObjectVersion;
+import dev.driftwood.store.object.PutRequest;
+import dev.driftwood.store.object.WriteResult;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A copy onto itself is how tools change metadata. Here other writes come while it copies. An object's type stands for its bytes. */
+class SelfCopyTest {
+    private static final ObjectName NAME = ObjectName.parse("box/clip");
+    private static final Caller OWNER = new Caller("", false, new Permissions(Grants.ALL, List.of(), false));
+
+    private Optional<ObjectVersion> current = Optional.of(version(1, "old"));
+    private int overtakings;
+    private boolean deletes;
+
+    @Test
+    void itDoesNotUndoAPut() throws IOException {
+        overtakings = 1;
+
+        assertThat(copy("x-other", "")).isEqualTo(200);
+        assertThat(current).contains(version(3, "new"));
+    }
+
+    @Test
+    void norADelete() throws IOException {
+        overtakings = 1;
+        deletes = true;
+
+        assertThat(copy("x-other", "")).isEqualTo(404);
+        assertThat(current).isEmpty();
+    }
+
+    @Test
+    void ifItIsAlwaysOvertakenItIsNotApplied() throws IOException {
+        overtakings = 1000;
+
+        assertThat(copy("x-other", "")).isEqualTo(503);
+        assertThat(current.orElseThrow().etag()).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "If-Match, old, 0, 200",
+        "If-Match, *, 0, 200",
+        "If-Match, new, 0, 412",
+        "If-Match, old, 1, 412",
+        "If-None-Match, new, 0, 200",
+        "If-None-Match, *, 0, 412",
+        "If-None-Match, old, 0, 412",
+        "If-None-Match, new, 1, 412",
+        "x-amz-copy-source-if-match, old, 1, 412"
+    })
+    void itsConditionsHoldForTheVersionThatItReplaces(String header, String etag, int others, int status)
+            throws IOException {
+        overtakings = others;
+
+        assertThat(copy(header, etag)).isEqualTo(status);
+    }
+
+    private int copy(String header, String value) throws IOException {
+        InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
+            case "open" -> current;
+            case "bucketExists" -> true;
+            case "put" -> put((PutRequest) arguments[0]);
+            default -> throw new UnsupportedOperationException(method.getName());
+        };
+        var store = (ObjectStore)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, calls);
+        var admission = new RequestAdmission(
+                new Budget("objects", 64 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
+        var headers =
+                new DefaultHttpHeaders().add(CopySource.HEADER, NAME.toString()).add(header, value);
+        var request = new Request("PUT", Target.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
+        try {
+            return new Writes(new Storage(store, admission, _ -> true))
+                    .copy(NAME, request, OWNER)
+                    .status();
+        } catch (RequestFailure failure) {
+            return failure.code().status();
+        }
+    }
+
+    private WriteResult put(PutRequest put) {
+        long latest = current.orElseThrow().version();
+        if (overtakings-- > 0) {
+            current = deletes ? Optional.empty() : Optional.of(version(++latest, "new"));
+        }
+        if (put.condition() instanceof Condition.VersionIs(long expected)
+                && (current.isEmpty() || expected != latest)) {
+            return new WriteResult.ConditionFailed(current.isPresent());
+        }
+        current = Optional.of(version(latest + 1, put.metadata().contentType()));
+        return new WriteResult.Written(latest + 1, 0, "");
+    }
+
+    private static ObjectVersion version(long number, String bytes) {
+        return new ObjectVersion(NAME, number, 0, bytes, Instant.EPOCH, new Metadata(bytes, Map.of()));
+    }
+}

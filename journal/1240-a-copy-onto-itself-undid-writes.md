@@ -1,0 +1,21 @@
+# A copy onto itself undid confirmed writes
+
+## How it showed
+
+A tester of clients changed metadata as tools do, by copying an object onto itself, while others wrote to it. That undid 9 of 10 puts and 10 of 10 deletes. Beside `rclone touch`, 52 of 400 appends were lost.
+
+## Cause
+
+A copy pins a version of its source, and then wrote with only the request's own condition, even if source and target were one key.
+
+## Fix
+
+Such a copy checks its conditions against the version that it has pinned, and writes only if the key still has that version. Otherwise it starts again, up to five times and for 7 s, and then answers 503.
+
+## Test
+
+Nine of the twelve cases of `SelfCopyTest` failed without the fix.
+
+## Cost
+
+The metadata of an object that changes more often than it can be copied cannot be changed.
