@@ -3,7 +3,10 @@ package dev.driftwood.cluster.tls;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.identity.NodeId;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -52,6 +55,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * <pre>
  * ca.pem            for every node and every client
  * ca.key            for nobody: keep it off the nodes
+ * ca.key.new        the same, until the authority has its other two files. The next run carries on from there
  * revoked.pem       for every node, and again whenever it changes
  * nodes/NAME.pem    for that node
  * nodes/NAME.key
@@ -75,17 +79,24 @@ public final class Authority {
     public Authority(Path folder) throws IOException {
         certificateFile = Files.createDirectories(folder).resolve("ca.pem");
         keyFile = folder.resolve("ca.key");
+        Path newKey = folder.resolve("ca.key.new");
+        boolean hasKey = !Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS);
         if (!Files.exists(certificateFile)) {
-            if (!Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS)) {
+            if (hasKey) {
                 throw new IOException(
                         keyFile + " has no ca.pem beside it. Copy that from any node, or use another folder");
             }
             try {
-                found();
+                found(newKey);
             } catch (GeneralSecurityException | OperatorCreationException e) {
                 throw new IOException("cannot make an authority: " + e.getMessage(), e);
             }
-            addToRevocations(List.of());
+        }
+        // Nothing is signed for a node before the key has its name, so until then an empty list is true.
+        if (!hasKey && Files.exists(newKey)) {
+            addToRevocations(List.of(), newKey);
+            Files.move(newKey, keyFile, ATOMIC_MOVE);
+            SealedFile.syncFolder(folder);
         }
         if (!Files.exists(revocations())) {
             throw new IOException(
@@ -103,9 +114,11 @@ public final class Authority {
         if (!Files.exists(serialsOf(node))) {
             throw new IOException("this authority has made no certificate for " + node);
         }
-        addToRevocations(Files.readAllLines(serialsOf(node)).stream()
-                .map(BigInteger::new)
-                .toList());
+        addToRevocations(
+                Files.readAllLines(serialsOf(node)).stream()
+                        .map(BigInteger::new)
+                        .toList(),
+                keyFile);
     }
 
     /** Makes a new key and certificate for the node, in place of any that it had. Clients may call it by these hosts. */
@@ -130,9 +143,10 @@ public final class Authority {
                             false,
                             new GeneralNames(
                                     hosts.stream().map(Authority::nameOf).toArray(GeneralName[]::new)));
-            X509CertificateHolder signed = draft.build(signer(ownKey()));
+            X509CertificateHolder signed = draft.build(signer(keyIn(keyFile)));
             Files.createDirectories(serialsOf(node).resolveSibling(""));
-            Files.writeString(serialsOf(node), signed.getSerialNumber() + "\n", CREATE, APPEND);
+            Files.writeString(serialsOf(node), signed.getSerialNumber() + "\n", CREATE, APPEND, SYNC);
+            SealedFile.syncFolder(serialsOf(node).resolveSibling(""));
             save(signed, keys, files.certificate(), files.key());
             return files;
         } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -140,16 +154,16 @@ public final class Authority {
         }
     }
 
-    private void found() throws IOException, GeneralSecurityException, OperatorCreationException {
+    private void found(Path newKey) throws IOException, GeneralSecurityException, OperatorCreationException {
         KeyPair keys = newKeys();
         var name = new X500Name("CN=Driftwood authority " + Integer.toHexString(new SecureRandom().nextInt()));
         var draft = draft(name, name, keys, Instant.now().plus(OWN_LIFE))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-        save(draft.build(signer(keys.getPrivate())), keys, certificateFile, keyFile);
+        save(draft.build(signer(keys.getPrivate())), keys, certificateFile, newKey);
     }
 
-    private void addToRevocations(List<BigInteger> serials) throws IOException {
+    private void addToRevocations(List<BigInteger> serials, Path key) throws IOException {
         var issuer = read(certificateFile, X509CertificateHolder.class);
         Date since = Date.from(Instant.now().minus(BACKDATING));
         var draft = new X509v2CRLBuilder(issuer.getSubject(), since).setNextUpdate(issuer.getNotAfter());
@@ -163,7 +177,7 @@ public final class Authority {
         try {
             write(
                     revocations(),
-                    new PemObject("X509 CRL", draft.build(signer(ownKey())).getEncoded()),
+                    new PemObject("X509 CRL", draft.build(signer(keyIn(key))).getEncoded()),
                     FOR_ALL);
         } catch (OperatorCreationException e) {
             throw new IOException("cannot sign the revocations: " + e.getMessage(), e);
@@ -174,8 +188,8 @@ public final class Authority {
         return certificateFile.resolveSibling("serials").resolve(NodeId.checkName(node));
     }
 
-    private PrivateKey ownKey() throws IOException {
-        return new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
+    private static PrivateKey keyIn(Path file) throws IOException {
+        return new JcaPEMKeyConverter().getPrivateKey(read(file, PrivateKeyInfo.class));
     }
 
     private static ContentSigner signer(PrivateKey key) throws OperatorCreationException {
@@ -218,10 +232,11 @@ public final class Authority {
     private static void write(Path file, PemObject contents, String permissions) throws IOException {
         var attribute = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
         Path draft = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "draft", null, attribute);
-        try (var out = new PemWriter(Files.newBufferedWriter(draft))) {
+        try (var out = new PemWriter(Files.newBufferedWriter(draft, WRITE, SYNC))) {
             out.writeObject(contents);
         }
         Files.move(draft, file, ATOMIC_MOVE);
+        SealedFile.syncFolder(file.toAbsolutePath().resolveSibling(""));
     }
 
     private static <T> T read(Path file, Class<T> type) throws IOException {

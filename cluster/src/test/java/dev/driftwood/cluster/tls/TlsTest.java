@@ -27,6 +27,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every intruder here holds the cluster's secret, so only TLS keeps it out. */
 class TlsTest {
@@ -58,6 +60,21 @@ class TlsTest {
 
         assertThatThrownBy(() -> issue("ours", "s1")).hasMessageContaining("has no ca.pem");
         assertThat(dir.resolve("ours/ca.key")).hasContent(key);
+    }
+
+    /** A folder in the list's place stops it there. Without the certificate, that is what a crash one step earlier leaves. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAuthorityWhoseMakingWasInterruptedIsMadeByTheNextRun(boolean hasCertificate) throws Exception {
+        Path obstacle = Files.createDirectories(dir.resolve("ours/revoked.pem"));
+        assertThatIOException().isThrownBy(() -> issue("ours", "s0"));
+        Files.delete(obstacle);
+        if (!hasCertificate) {
+            Files.delete(dir.resolve("ours/ca.pem"));
+        }
+
+        assertThat(call(start("s0", issue("ours", "s0")), start("s1", issue("ours", "s1"))))
+                .isEqualTo(LONG_MESSAGE);
     }
 
     @Test
