@@ -22,4 +22,4 @@ A colour transform for those pictures.
 
 ## What was tried against it
 
-A tester tried 31 PNGs on a cluster: grey, deep, with alpha or a palette, and with chunks that were damaged, doubled, misplaced or senseless. None failed. A `cICP` chunk is still not read, so a `gAMA` beside it is followed, although the standard puts `cICP` first.
+A tester tried 31 PNGs on a cluster: grey, deep, with alpha or a palette, and with chunks that were damaged, doubled, misplaced or senseless. None failed. A `cICP` chunk was still not read, which [entry 1242](1242-a-pngs-code-points-were-ignored.md) mends.

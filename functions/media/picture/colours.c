@@ -228,12 +228,25 @@ colour_transform *colour_transform_from_gamma(double gamma, const double xy[8]) 
   return unless_srgb(self);
 }
 
-colour_transform *colour_transform_from_code_points(int primaries, int transfer) {
-  colour_transform *self = transform_new(RGB_MODEL);
-  for (int level = 0; level < LEVELS; level++) set_light(self, level, light_of(level / 255.0, transfer));
+static const gamut *find_gamut(int primaries) {
   for (const gamut *gamut = GAMUTS; gamut < GAMUTS + sizeof GAMUTS / sizeof *GAMUTS; gamut++) {
-    if (gamut->code_point == primaries) set_gamut(self, gamut);
+    if (gamut->code_point == primaries) return gamut;
   }
+  return NULL;
+}
+
+bool are_known_code_points(int primaries, int transfer) {
+  enum { BT_709 = 1 };
+  bool is_known_curve = transfer == BT_709 || (transfer >= 4 && transfer <= 8) || (transfer >= 13 && transfer <= 18);
+  return is_known_curve && (primaries == BT_709 || find_gamut(primaries) != NULL);
+}
+
+colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range) {
+  colour_transform *self = transform_new(RGB_MODEL);
+  for (int level = 0; level < LEVELS; level++) {
+    set_light(self, level, light_of(is_full_range ? level / 255.0 : fmin(1, fmax(0, (level - 16) / 219.0)), transfer));
+  }
+  if (find_gamut(primaries) != NULL) set_gamut(self, find_gamut(primaries));
   return unless_srgb(self);
 }
 

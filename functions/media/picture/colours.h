@@ -14,7 +14,11 @@ typedef enum { GREY_MODEL, RGB_MODEL, CMYK_MODEL, LAB_MODEL } colour_model;
 colour_transform *colour_transform_from_profile(const uint8_t *profile, size_t length, colour_model model);
 
 // The code points are those of ITU-T H.273. Light above the white of a page, in PQ and HLG, is compressed to fit.
-colour_transform *colour_transform_from_code_points(int primaries, int transfer);
+// In the narrow range, black is 16 and white is 235.
+colour_transform *colour_transform_from_code_points(int primaries, int transfer, bool is_full_range);
+
+// Whether these say how to show a picture. Any others are taken for sRGB's.
+bool are_known_code_points(int primaries, int transfer);
 
 colour_transform *colour_transform_from_adobe_rgb(void);
 

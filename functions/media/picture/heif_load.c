@@ -78,7 +78,7 @@ static colour_standard standard_of(const band *band) {
 
 static colour_transform *transform_of(const band *band) {
   heif_bytes profile = band->item->profile.at != NULL ? band->item->profile : band->grid.tiles[0]->profile;
-  if (profile.at == NULL) return colour_transform_from_code_points(band->format.primaries, band->format.transfer);
+  if (profile.at == NULL) return colour_transform_from_code_points(band->format.primaries, band->format.transfer, true);
   // An ICC profile names its model in its bytes 16 to 19. Grey samples may have either kind.
   size_t length = profile.end - profile.at;
   bool is_grey = band->format.planes == 1 && length >= 20 && memcmp(profile.at + 16, "GRAY", 4) == 0;

@@ -1,6 +1,7 @@
 #include <driftwood.h>
 #include <spng.h>
 #include <stdlib.h>
+#include <zlib.h>
 
 #include "io/bytes.h"
 #include "picture/decoding.h"
@@ -13,11 +14,27 @@ enum { MAX_METADATA_BYTES = 16 << 20 };
 //   chunk  size (4) | name (4), in lower case at first if a decoder may do without it | data | checksum (4)
 enum { FIRST_CHUNK_END = 33, CHUNK_HEADER_BYTES = 8, CHECKSUM_BYTES = 4 };
 
+// The data of a cICP chunk, which libspng does not know.
+typedef struct {
+  uint8_t primaries, transfer, matrix, is_full_range;
+} code_points;
+
 typedef struct {
   reader *source;
   int64_t chunk_end;
   bool has_met_pixels, has_all_pixels;
+  code_points colours;  // Zeros, unless it has some that we can follow.
 } png_input;
+
+static void read_code_points(png_input *self) {
+  uint8_t chunk[4 + sizeof(code_points) + CHECKSUM_BYTES] = "cICP";
+  reader_read_exactly(self->source, chunk + 4, sizeof chunk - 4);
+  code_points found = {chunk[4], chunk[5], chunk[6], chunk[7]};
+  bool is_whole = crc32(0, chunk, sizeof chunk - CHECKSUM_BYTES) == big32(chunk + sizeof chunk - CHECKSUM_BYTES);
+  if (is_whole && found.matrix == 0 && found.is_full_range <= 1 && are_known_code_points(found.primaries, found.transfer)) {
+    self->colours = found;
+  }
+}
 
 static bool is_needed(const uint8_t *name, uint32_t size) {
   if (name[0] < 'a') return true;
@@ -34,6 +51,7 @@ static void find_chunk(png_input *self) {
     self->chunk_end = self->source->position + big32(header) + CHECKSUM_BYTES;
     self->has_met_pixels |= memcmp(header + 4, "IDAT", 4) == 0;
     if (self->has_met_pixels || is_needed(header + 4, big32(header))) break;
+    if (memcmp(header + 4, "cICP", 4) == 0 && big32(header) == sizeof(code_points) && self->colours.primaries == 0) read_code_points(self);
   }
   self->source->position -= CHUNK_HEADER_BYTES;
 }
@@ -103,7 +121,8 @@ static colour_transform *transform_without_profile(spng_ctx *png, const struct s
   return colour_transform_from_gamma(1 / inverse_gamma, has_primaries ? xy : NULL);
 }
 
-static colour_transform *transform_of(spng_ctx *png, const struct spng_ihdr *stored) {
+static colour_transform *transform_of(spng_ctx *png, const struct spng_ihdr *stored, code_points stated) {
+  if (stated.primaries != 0) return colour_transform_from_code_points(stated.primaries, stated.transfer, stated.is_full_range);
   struct spng_iccp iccp;
   if (spng_get_iccp(png, &iccp) != SPNG_OK) return transform_without_profile(png, stored);
   return colour_transform_from_profile((uint8_t *)iccp.profile, iccp.profile_len, is_grey(stored) ? GREY_MODEL : RGB_MODEL);
@@ -115,7 +134,7 @@ void png_load(reader *source, decoding *decoding) {
   png_input input;
   spng_ctx *png = open_png(source, &input, &stored, &header);
   decoding_start(decoding, &header, MAX_FULLY_DECODED_PIXELS);
-  colour_transform *colours = transform_of(png, &stored);
+  colour_transform *colours = transform_of(png, &stored, input.colours);
   bool is_deep = stored.bit_depth > 8 && colour_transform_needs_depth(colours);
   if (!is_deep) decoding_set_colours(decoding, colours);
   layout layout = header.has_alpha || is_deep ? RGBA : is_grey(&stored) && stored.bit_depth <= 8 ? GREY : RGB;

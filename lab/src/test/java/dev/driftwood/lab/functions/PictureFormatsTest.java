@@ -159,6 +159,26 @@ class PictureFormatsTest {
             gAMA000186a0 cHRM00007a2600008084000075300000753000007530000075300000753000007530 | 188 137 137
             """)
     void aPngWithoutAProfileFollowsItsGammaAndPrimaries(String chunks, String shown) {
+        assertShownAs(chunks, shown);
+    }
+
+    /** The code points are those of primaries, curve, matrix and range. The last three make no sense for a PNG, or say nothing. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cICP01080001              | 188 137 137
+            cICP0c0d0001              | 138 59 62
+            gAMA000186a0 cICP010d0001 | 128 64 64
+            cICP01080001 sRGB00       | 188 137 137
+            cICP010d0000              | 130 56 56
+            cICP010d0101 gAMA000186a0 | 188 137 137
+            cICP02020001 gAMA000186a0 | 188 137 137
+            cICP010d00 gAMA000186a0   | 188 137 137
+            """)
+    void butItsCodePointsComeFirst(String chunks, String shown) {
+        assertShownAs(chunks, shown);
+    }
+
+    private static void assertShownAs(String chunks, String shown) {
         bench.shell("convert -size 8x8 xc:'#804040' -strip PNG24:plain.png");
         bench.derive("plain.png", "s.png", png -> {
             int headerEnd = 33;

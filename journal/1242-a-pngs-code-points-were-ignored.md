@@ -1,0 +1,21 @@
+# A PNG's `cICP` chunk was ignored
+
+## How it showed
+
+A tester of [entry 1053](1053-a-pngs-gamma-was-ignored.md) noted it. A PNG in Display P3, PQ or HLG got the wrong colours.
+
+## Cause
+
+libspng does not know the chunk, and we passed over it.
+
+## Fix
+
+It is read before the pixels, and comes before a profile, `sRGB` and `gAMA`, as the standard says. The narrow range is stretched. A chunk that is damaged, has a matrix, or names primaries or a curve that we do not know is ignored.
+
+## Test
+
+Five of the eight cases of `PictureFormatsTest.butItsCodePointsComeFirst` failed with the old modules. The others have chunks that must be ignored.
+
+## Cost
+
+A colour transform for those pictures.
