@@ -15,13 +15,13 @@ FLAC's last frame must also end where its header says, and Ogg's pages must be o
 
 A file that fails this is read until a second header, and the search stops there. `probe` reads such an Ogg whole, adds up its streams' lengths, and marks the sum as an estimate. Nothing is refused.
 
-**Still open:** a join in long silence, whose few bytes lie between two samples, if the FLACs are equally long or the Ogg streams have one serial number. Only reading every file whole would show that,
+**Left open, and mostly mended by [entry 1241](1241-a-join-in-silence-passed-unnoticed.md):** a join in long silence, whose few bytes lie between two samples, if the FLACs are equally long or the Ogg streams have one serial number. Only reading every file whole would show that,
 and a recording of some hours that gives its excerpt today might then run out of time.
 
 ## Test
 
 In `TranscodeTest`, the three tests of entry 663 now pass. They and the eight cases of `andSoItDoesIfTheyAreTooLongToBeReadWhole` and `aChainsLengthIsAnEstimateAndThatOfOneStreamIsNot` failed with the old modules.
-A first try with samples of 16 KiB failed one of them, since a page of Ogg FLAC is longer. `andEvenIfTheNumbersOfTheirFramesSeemToBeInOrder` is expected to fail.
+A first try with samples of 16 KiB failed one of them, since a page of Ogg FLAC is longer. `andEvenIfTheNumbersOfTheirFramesSeemToBeInOrder` was expected to fail.
 
 ## Cost
 

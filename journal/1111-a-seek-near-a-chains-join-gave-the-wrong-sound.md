@@ -20,4 +20,4 @@ The three cases of `TranscodeTest.anExcerptNearAChainsJoinHasTheSoundOfItsOwnTim
 
 ## Cost
 
-None beyond what the chain cost before. An excerpt that reaches the join of two Opus streams with one serial number fails as `bad_media`, as it has since entry 1080. Before that it ended there.
+None beyond what the chain cost before. An excerpt that reaches the join of two Opus streams with one serial number failed as `bad_media` from entry 1080 until [entry 1241](1241-a-join-in-silence-passed-unnoticed.md). Before that it ended there.

@@ -180,7 +180,7 @@ bool container_seek(container *self, int64_t time) {
   time = av_rescale_q(time, self->track->time_base, indexed->time_base);
   // FLAC and Ogg are searched by times, which begin again in a file that was joined to them.
   int64_t end = self->stream.end;
-  self->stream.end = first_stream_end(self);
+  self->stream.end = self->first_stream_end = self->first_stream_end ?: first_stream_end(self);
   if (self->stream.end < end) avio_flush(self->input);  // Its buffer may hold what lies beyond.
   bool found = av_seek_frame(self->demuxer, indexed->index, time, AVSEEK_FLAG_BACKWARD) >= 0;
   self->stream.end = end;

@@ -17,6 +17,7 @@ typedef struct {
   byte_range stream;  // The part of the object that the demuxer sees.
   bool ignores_edits;
   bool has_fragments;  // Known once a decodable track is selected.
+  int64_t first_stream_end;  // Known after a seek, and 0 before.
   AVIOContext *input;
   AVFormatContext *demuxer;
   AVStream *track;  // The one that is being read.

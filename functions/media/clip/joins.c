@@ -9,6 +9,9 @@
 // As long as a page of Ogg can be.
 enum { SAMPLE_BYTES = 64 << 10 };
 
+// No more is read to make sure of a file whose samples are in order, so that a long recording does not run out of time.
+enum { MAX_SEARCHED_BYTES = 64 << 20 };
+
 // Looks at what may be a header, and returns true to stop. So many bytes can be read there, though they may be padding.
 enum { HEADER_BYTES = 27 };
 typedef bool inspector(void *state, const uint8_t *at);
@@ -38,7 +41,8 @@ static bool inspect_samples(container *file, uint8_t first, inspector *stops, vo
   return inspect(file, (byte_range){last, file->stream.end}, first, stops, state) >= 0;
 }
 
-//   FLAC   "fLaC" | 0, or 0x80 if no other block follows | 34 (3) | least and most samples in a frame (2 each) | ...
+//   FLAC   "fLaC" | 0, or 0x80 if no other block follows | 34 (3) | least and most samples in a frame (2 each) |
+//          least and most bytes (3 each) | ...
 //   frame  0xFF | 0xF8, or 0xF9 if samples are numbered | codes of size and rate | of channels and depth | number, as in UTF-8 |
 //          size (0 to 2) | rate (0 to 2) | CRC-8
 typedef struct {
@@ -67,12 +71,32 @@ static bool is_flac_header(void *, const uint8_t *at) {
   return memcmp(at, "fLaC", 4) == 0 && (big32(at + 4) & INT32_MAX) == 34;
 }
 
+// The file cannot end before the frames that it still owes, and its header says how short they can be. So only the rest is searched.
+static int64_t find_second_flac(container *file, int64_t frame_samples) {
+  const AVCodecParameters *codec = file->track->codecpar;
+  int64_t least_frame_bytes = codec->extradata_size >= 8 ? big32(codec->extradata + 4) >> 8 : 0;
+  int64_t at = file->stream.start + 1;
+  for (int searched = 0; at < file->stream.end && searched < MAX_SEARCHED_BYTES; searched += SAMPLE_BYTES) {
+    byte_range sample = {at, FFMIN(at + SAMPLE_BYTES, file->stream.end)};
+    int64_t second = inspect(file, sample, 'f', is_flac_header, NULL);
+    if (second >= 0) return second;
+    at = sample.end;
+    // With frames of silence, there is too little to jump over.
+    if (file->track->duration / frame_samples * least_frame_bytes <= 2 * SAMPLE_BYTES) continue;
+    flac_order order = {frame_samples, -1};
+    if (inspect(file, sample, 0xFF, is_earlier_frame, &order) >= 0 || order.first_sample < 0) continue;
+    int64_t owed_frames = (file->track->duration - order.first_sample) / frame_samples - 1;
+    at = FFMAX(at, sample.start + owed_frames * least_frame_bytes);
+  }
+  return file->stream.end;
+}
+
 static int64_t flac_first_end(container *file) {
   const AVCodecParameters *codec = file->track->codecpar;
   flac_order order = {codec->extradata_size >= 4 ? big16(codec->extradata + 2) : 0, -1};
   bool is_in_order = !inspect_samples(file, 0xFF, is_earlier_frame, &order);
   int64_t in_last_frame = file->track->duration - order.first_sample;
-  if (is_in_order && in_last_frame > 0 && in_last_frame <= order.frame_samples) return file->stream.end;
+  if (is_in_order && in_last_frame > 0 && in_last_frame <= order.frame_samples) return find_second_flac(file, order.frame_samples);
   int64_t second = inspect(file, (byte_range){file->stream.start + 1, file->stream.end}, 'f', is_flac_header, NULL);
   return second < 0 ? file->stream.end : second;
 }
@@ -106,7 +130,18 @@ static bool is_of_later_stream(void *state, const uint8_t *at) {
   return true;
 }
 
-bool ogg_is_chain(container *file) { return inspect_samples(file, 'O', is_of_later_stream, &(ogg_order){0}); }
+// Among many bytes, some may spell "OggS" by chance, so this asks for more.
+static bool begins_later_stream(void *is_past_first_pages, const uint8_t *at) {
+  if (!is_page(at)) return false;
+  *(bool *)is_past_first_pages |= !(at[FLAGS_AT] & IS_FIRST_PAGE);
+  return *(bool *)is_past_first_pages && at[FLAGS_AT] & IS_FIRST_PAGE && little32(at + NUMBER_AT) == 0;
+}
+
+bool ogg_is_chain(container *file) {
+  byte_range searched = {file->stream.start, FFMIN(file->stream.end, file->stream.start + MAX_SEARCHED_BYTES)};
+  return inspect_samples(file, 'O', is_of_later_stream, &(ogg_order){0}) ||
+         inspect(file, searched, 'O', begins_later_stream, &(bool){false}) >= 0;
+}
 
 int64_t first_stream_end(container *file) {
   if (container_is(file, "flac")) return flac_first_end(file);

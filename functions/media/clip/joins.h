@@ -1,6 +1,6 @@
 // Ogg and FLAC files may have been joined byte by byte. Their demuxers take them for one stream, although the numbers of
-// its pages or frames begin again. Only reading all of a file is sure to show that. So we look at the numbers in samples,
-// which lie closest near both ends, and read all only if they are out of order.
+// its pages or frames begin again. We look at the numbers in samples, which lie closest near both ends, and read all
+// if they are out of order. A join in silence can lie between two samples, so up to 64 MiB are also searched for a second header.
 #pragma once
 
 #include "clip/container.h"

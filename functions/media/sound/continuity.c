@@ -2,6 +2,8 @@
 
 #include "sound/continuity.h"
 
+#include <libavutil/intreadwrite.h>
+
 #include "io/bytes.h"
 
 enum { PAGE_HEADER_BYTES = 27, IS_FIRST_PAGE = 2, IS_LAST_PAGE = 4 };
@@ -31,8 +33,30 @@ static void check_page(continuity *self, container *file) {
   self->page = is_header || is_within_header || page[5] & IS_LAST_PAGE ? 0 : number + 1;
 }
 
+static bool is_opus_header(const AVPacket *packet, const char *name) {
+  return packet->size >= (int)strlen(name) && memcmp(packet->data, name, strlen(name)) == 0;
+}
+
+//   Opus's first header  "OpusHead" | version (1) | channels (1) | samples to drop at the start (2) | ...
+// If a later stream has the serial number of the first, the demuxer takes its headers for sound. No packet of sound begins as they do.
+static bool read_sound(container *file, AVPacket *packet) {
+  enum { DROPPED_AT = 10, SKIP_SAMPLES_BYTES = 10 };
+  if (!container_read(file, packet)) return false;
+  bool is_opus = file->track->codecpar->codec_id == AV_CODEC_ID_OPUS;
+  if (!is_opus || !is_opus_header(packet, "OpusHead") || packet->size < DROPPED_AT + 2) return true;
+  uint32_t dropped = little16(packet->data + DROPPED_AT);
+  do {
+    if (!container_read(file, packet)) return false;
+  } while (is_opus_header(packet, "OpusTags"));
+  uint8_t *skip = av_packet_get_side_data(packet, AV_PKT_DATA_SKIP_SAMPLES, NULL)
+                      ?: av_packet_new_side_data(packet, AV_PKT_DATA_SKIP_SAMPLES, SKIP_SAMPLES_BYTES);
+  container_check(file, skip == NULL ? AVERROR(ENOMEM) : 0);
+  AV_WL32(skip, dropped);
+  return true;
+}
+
 bool continuity_read(continuity *self, container *file, AVPacket *packet) {
-  bool has_packet = container_read(file, packet);
+  bool has_packet = read_sound(file, packet);
   if (!self->has_started) {
     if (!has_packet || packet->pos < 0) return has_packet;
     self->position = file->stream.start + packet->pos;

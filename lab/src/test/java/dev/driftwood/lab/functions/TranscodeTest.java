@@ -311,6 +311,18 @@ class TranscodeTest {
         assertSoundsLike("start.wav", "sweep.wav", startMs, 400);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4000, 7500, 9000})
+    void opusStreamsThatShareASerialNumberArePlayedInTurn(int startMs) {
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=0.4*sin(2*PI*(200+9*t)*t):d=16:s=48000' sweep.wav");
+        bench.ffmpeg("-i sweep.wav -t 8 -fflags +bitexact first.opus -ss 8 -fflags +bitexact second.opus");
+        bench.shell("cat first.opus second.opus >chain");
+
+        assertThat(transcode("chain", "'output': 'b/out.mp3', 'start_ms': " + startMs))
+                .isEqualTo(16_000 - startMs);
+        assertSoundsLike("out.mp3", "sweep.wav", startMs, 16_000 - startMs);
+    }
+
     @Test
     void adtsWhoseRateChangesIsAsLongWhereverItsExcerptBegins() {
         bench.ffmpeg("-i tune.wav -t 3 first.aac -t 6 -ar 22050 second.aac");
@@ -357,12 +369,44 @@ class TranscodeTest {
 
     /** Both are equally long, and the join is in silence, whose few bytes lie between two samples. */
     @Test
-    @ExpectedToFail(issue = "A rare join of FLAC or Ogg files passes unnoticed", with = "the first file's silence")
     void andEvenIfTheNumbersOfTheirFramesSeemToBeInOrder() {
         bench.ffmpeg("-i tune.wav -af atrim=0:8,apad -t 30 first.flac");
         bench.ffmpeg("-i tune.wav -af adelay=20000:all=1 -t 30 second.flac");
         bench.shell("cat first.flac second.flac >joined");
-        transcode("joined", "'output': 'b/out.mp3', 'start_ms': 25000, 'length_ms': 500");
+
+        assertSilentAt(25_000);
+    }
+
+    @Test
+    void orThoseOfTheirPages() {
+        String encoding = " -t 30 -c:a flac -fflags +bitexact ";
+        bench.ffmpeg("-i tune.wav -af atrim=0:8,apad" + encoding + "first.ogg");
+        bench.ffmpeg("-i tune.wav -af adelay=20000:all=1" + encoding + "second.ogg");
+        bench.shell("cat first.ogg second.ogg >joined");
+
+        assertSilentAt(25_000);
+        var probed = bench.run("probe", "'source': 'b/joined'").result();
+        assertThat(probed.path("duration_ms").asLong()).isCloseTo(60_000, within(50L));
+    }
+
+    /** The noise takes 4.6 MB a second. */
+    @Test
+    @ExpectedToFail(
+            issue = "A rare join of large FLAC or Ogg files passes unnoticed",
+            with = "the first file's silence")
+    void andHoweverMuchComesBeforeTheJoin() {
+        String noise =
+                "-f lavfi -i anoisesrc=seed=1:r=192000:d=%d -af 'pan=7.1|%s,%s' -t 22 -sample_fmt s32 -compression_level 0 -frame_size 2048 ";
+        String channels = "c0=c0|c1=c0|c2=c0|c3=c0|c4=c0|c5=c0|c6=c0|c7=c0";
+        bench.ffmpeg(noise.formatted(15, channels, "apad") + "first.flac");
+        bench.ffmpeg(noise.formatted(5, channels, "adelay=17000:all=1") + "second.flac");
+        bench.shell("cat first.flac second.flac >joined && rm first.flac second.flac");
+
+        assertSilentAt(21_000);
+    }
+
+    private static void assertSilentAt(int startMs) {
+        transcode("joined", "'output': 'b/out.mp3', 'length_ms': 500, 'start_ms': " + startMs);
 
         assertThat(Arrays.stream(listen("out.mp3", "anull")).max().orElseThrow())
                 .as("the first file's silence")
@@ -468,6 +512,23 @@ class TranscodeTest {
     void evenIfSilenceWouldLookTheSame() {
         assertThat(attemptWithAHole(PADDED_NARROW_VORBIS).outcome())
                 .withFailMessage("the hole passed")
+                .isInstanceOf(Outcome.Failed.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Some damaged recordings are just like whole ones", with = "the zeros passed")
+    void orIfTheZerosLieWithinOnePacket() {
+        bench.ffmpeg("-i tune.wav -t 4 -c:a libopus -b:a 256k whole.mp4");
+        int packet = Integer.parseInt(
+                bench.shell("ffprobe -v error -show_entries packet=pos -of default=nk=1:nw=1 whole.mp4 | sed -n 100p")
+                        .strip());
+        byte[] file = bench.read("whole.mp4");
+        Arrays.fill(file, packet + 50, packet + 250, (byte) 0);
+        bench.write("holed", file);
+
+        assertThat(bench.run("transcode", "'source': 'b/holed', 'output': 'b/out.mp3'")
+                        .outcome())
+                .withFailMessage("the zeros passed")
                 .isInstanceOf(Outcome.Failed.class);
     }
 
