@@ -449,6 +449,31 @@ class ObjectApiTest {
                         .contains("Origin"));
     }
 
+    /** That is how the signers write a source that has dot segments. */
+    @Test
+    void aRenditionHasTheRulesOfItsSourcesBucketThoughItsSlashesAreEscaped() {
+        holder.createBucket("escaped").orThrow();
+        holder.send("PUT", "/escaped?cors", BodyPublishers.ofString("""
+                <CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>
+                </CORSConfiguration>""")).orThrow();
+
+        for (String source : List.of("escaped/b.png", "escaped%2Fa%2F..%2Fb.png", "escaped%2f..%2fbox%2fb.png")) {
+            assertThat(preflightStatus(source)).as(source).isEqualTo(200);
+        }
+        assertThat(preflightStatus("box%2F..%2Fescaped%2Fb.png")).isEqualTo(403);
+    }
+
+    private static int preflightStatus(String source) {
+        return holder.send(
+                        "OPTIONS",
+                        "/v1/render/thumbnail/" + source,
+                        "Origin",
+                        "http://page.example",
+                        "Access-Control-Request-Method",
+                        "GET")
+                .status();
+    }
+
     private static List<String> listInPages(String query, int pageSize) {
         var entries = new ArrayList<String>();
         for (List<String> token = List.of(""); !token.isEmpty(); ) {
