@@ -59,7 +59,7 @@ final class Buckets {
         if (count < remaining.size()) {
             document.add("ContinuationToken", remaining.get(count - 1).name());
         }
-        return (prefix.isEmpty() ? document : document.add("Prefix", prefix)).toResponse();
+        return (prefix.isEmpty() ? document : document.repeat("Prefix", prefix)).toResponse();
     }
 
     /**

@@ -139,7 +139,7 @@ record FormUploads(Storage storage, Authenticator authenticator) {
                         XmlDocument.withoutNamespace("PostResponse")
                                 .add("Location", location)
                                 .add("Bucket", name.bucket())
-                                .repeatKey(name.key())
+                                .repeat("Key", name.key())
                                 .add("ETag", EntityTags.quote(written.etag()))
                                 .toBytes());
             default -> Response.empty(204);

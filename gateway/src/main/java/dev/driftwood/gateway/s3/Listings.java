@@ -27,7 +27,7 @@ final class Listings {
     Response version1(String bucket, Target query) throws RequestFailure {
         String marker = query.parameter("marker").orElse("");
         Page page = fetch(bucket, query, marker);
-        page.document.add("Marker", page.encoding.apply(marker));
+        page.document.repeat("Marker", page.encoding.apply(marker));
         page.listing.next().ifPresent(next -> page.document.add("NextMarker", page.encoding.apply(next)));
         return page.finish(true);
     }
@@ -43,7 +43,7 @@ final class Listings {
         page.document.add(
                 "KeyCount",
                 page.listing.objects().size() + page.listing.commonPrefixes().size());
-        startAfter.ifPresent(key -> page.document.add("StartAfter", page.encoding.apply(key)));
+        startAfter.ifPresent(key -> page.document.repeat("StartAfter", page.encoding.apply(key)));
         token.ifPresent(text -> page.document.add("ContinuationToken", text));
         page.listing.next().ifPresent(next -> page.document.add("NextContinuationToken", tokenFor(next)));
         return page.finish(withOwner);
@@ -87,11 +87,11 @@ final class Listings {
 
         var document = XmlDocument.of("ListBucketResult")
                 .add("Name", bucket)
-                .add("Prefix", encoding.apply(prefix))
+                .repeat("Prefix", encoding.apply(prefix))
                 .add("MaxKeys", limit)
                 .add("IsTruncated", listing.next().isPresent());
         if (!delimiter.isEmpty()) {
-            document.add("Delimiter", encoding.apply(delimiter));
+            document.repeat("Delimiter", encoding.apply(delimiter));
         }
         query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));
         return new Page(listing, document, encoding);

@@ -76,7 +76,7 @@ final class UploadListings {
 
         var document = XmlDocument.of("ListMultipartUploadsResult")
                 .add("Bucket", bucket)
-                .add("Prefix", encoding.apply(prefix))
+                .repeat("Prefix", encoding.apply(prefix))
                 .add("MaxUploads", limit)
                 .add("IsTruncated", found.size() > limit);
         query.parameter("encoding-type").ifPresent(type -> document.add("EncodingType", type));

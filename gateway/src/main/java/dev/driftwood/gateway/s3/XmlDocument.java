@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  */
 final class XmlDocument {
     static final String CONTENT_TYPE = "application/xml";
+    static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
 
     /** The id and the name of the one owner of every bucket and object. */
     static final String OWNER = "driftwood";
@@ -32,7 +33,7 @@ final class XmlDocument {
 
     private static final Pattern FORBIDDEN = Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\uFFFE\\uFFFF]");
 
-    private final StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+    private final StringBuilder text = new StringBuilder(DECLARATION);
     private final ArrayDeque<String> open = new ArrayDeque<>();
 
     private ByteString encoded = ByteString.EMPTY;
@@ -47,7 +48,7 @@ final class XmlDocument {
     }
 
     static XmlDocument about(String root, ObjectName name) {
-        return of(root).add("Bucket", name.bucket()).repeatKey(name.key());
+        return of(root).add("Bucket", name.bucket()).repeat("Key", name.key());
     }
 
     static XmlDocument withoutNamespace(String root) {
@@ -77,9 +78,9 @@ final class XmlDocument {
         return end();
     }
 
-    /** The client knows the key that it has asked about, so one that XML cannot hold is left out. */
-    XmlDocument repeatKey(String key) {
-        return FORBIDDEN.matcher(key).find() ? this : add("Key", key);
+    /** The client knows what it has asked about, so that is left out if XML cannot hold it. */
+    XmlDocument repeat(String element, String asked) {
+        return FORBIDDEN.matcher(asked).find() ? this : add(element, asked);
     }
 
     /** Text for people, which may quote a key. */

@@ -1,0 +1,21 @@
+# Listings repeated parameters that XML cannot hold
+
+## How it showed
+
+A tester of the gateway parsed 140 replies. Five could not be parsed, all of ListBuckets with a control character in its `prefix`. The author found the same in the listings of objects and uploads, without `encoding-type=url`.
+
+## Cause
+
+They repeated `prefix`, `delimiter`, `marker` and `start-after` as they were sent.
+
+## Fix
+
+Such a parameter is left out of the reply, as such a key already was.
+
+## Test
+
+The six cases of `ListingsTest` failed without the fix.
+
+## Cost
+
+None.
