@@ -12,7 +12,7 @@ A copy answers only when it is saved, and clients wait a minute. Each resend beg
 
 A send with the same `amz-sdk-invocation-id`, target and source version as one that is under way at that node gets its result. Without that header, two sends may be two calls, and each must make a version.
 
-**Still open:** the silence itself, for the reason given there. So a copy can outlast all of a client's tries, and resends without the header or to other nodes still copy again.
+**Left open, and mended for the AWS SDKs by [entry 1245](1245-long-copies-outlasted-their-clients.md):** the silence itself, for the reason given there. So a copy can outlast all of a client's tries, and resends without the header or to other nodes still copy again.
 
 ## Test
 

@@ -12,7 +12,7 @@ A completion copies its parts before it answers, and the client waits a minute. 
 
 A completion waits for any other of its upload at that node, and then finds the upload ended.
 
-**Still open:** a copy that takes longer than all of a client's tries, or resends that go to other nodes. S3 sends 200 and blanks meanwhile. Here the status says whether the write may have applied, and a header gives its version, and neither would be known by then.
+**Left open, and mended for the AWS SDKs by [entry 1245](1245-long-copies-outlasted-their-clients.md):** a copy that takes longer than all of a client's tries, or resends that go to other nodes. S3 sends 200 and blanks meanwhile. Here the status says whether the write may have applied, and a header gives its version, and neither would be known by then.
 
 ## Test
 

@@ -14,6 +14,7 @@ import dev.driftwood.gateway.http.Response;
 import dev.driftwood.gateway.http.Target;
 import dev.driftwood.gateway.route.Api;
 import dev.driftwood.gateway.route.StoreFailures;
+import dev.driftwood.gateway.s3.EarlyReply;
 import dev.driftwood.gateway.s3.HostAddressing;
 import dev.driftwood.gateway.s3.S3Api;
 import dev.driftwood.store.object.ObjectName;
@@ -100,7 +101,12 @@ final class Router implements Handler {
                     ? new Api.Route("preflight", () -> s3.cors().preflight(corsBucket.orElseThrow(), request))
                     : route(exchange, request, api);
             operation = route.operation();
-            exchange.send(finish.apply(route.answer().get()));
+            if (route.mayBeginEarly()) {
+                new EarlyReply(exchange, finish, EarlyReply.SILENCE)
+                        .send(route.answer(), failure -> api.render(failure, exchange));
+            } else {
+                exchange.send(finish.apply(route.answer().get()));
+            }
         } catch (RequestFailure failure) {
             fail(exchange, api, failure, finish);
         } catch (RuntimeException thrown) {

@@ -46,7 +46,7 @@ final class Client implements Borrower {
     private long coveredBytes = UNCHARGED_BYTES;
     private boolean isClosed;
 
-    /** Only the connection's thread uses it. */
+    /** Only the connection's thread uses it, and one that replies for it while it works. */
     private long requestBytes;
 
     Client(Channel channel, Budget budget, Duration patience) {
@@ -128,7 +128,7 @@ final class Client implements Borrower {
     }
 
     /** Like {@link #hold}, until the end of the request that is being served. */
-    boolean holdForRequest(long bytes) {
+    synchronized boolean holdForRequest(long bytes) {
         boolean isHeld = hold(bytes);
         requestBytes += isHeld ? bytes : 0;
         return isHeld;

@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
-/** One request and the means to answer it. It belongs to the connection's thread. */
+/** One request and the means to answer it. It belongs to the connection's thread, but see {@link #canBeAnsweredInChunks}. */
 public final class Exchange {
     /** The most that a connection buffers of a body that is being read. Handlers take it from their budget. */
     public static final int BODY_BUFFER_BYTES = 3 * Inbox.WIDE_WINDOW_BYTES;
@@ -88,6 +88,18 @@ public final class Exchange {
     /** The sender has proved to hold a key, so it is not confined to the strangers' part of each budget. */
     public void noteKey() {
         client.setStranger(false);
+    }
+
+    /** Moves past the end of a request that has no body. */
+    public void skipEmptyBody() {
+        if (body.declaredLength() == 0) {
+            var _ = body.skipRest();
+        }
+    }
+
+    /** Whether the client knows chunks, and its request has been read. Another thread may ask this, and if so, may send the response. */
+    public boolean canBeAnsweredInChunks() {
+        return head.protocolVersion().equals(HttpVersion.HTTP_1_1) && body.isComplete();
     }
 
     /**

@@ -30,7 +30,7 @@ final class RequestBody extends BlockInputStream {
     private final Duration stall;
     private final long declaredLength;
     private boolean awaitsContinue;
-    private boolean complete;
+    private volatile boolean complete;
     private boolean broken;
     private long bytesRead;
     private ByteBuf part = Unpooled.EMPTY_BUFFER;
@@ -46,6 +46,11 @@ final class RequestBody extends BlockInputStream {
     /** The length that the client announced, or -1 for a chunked body. */
     long declaredLength() {
         return declaredLength;
+    }
+
+    /** Whether all of it has come off the socket. Any thread may ask. */
+    boolean isComplete() {
+        return complete;
     }
 
     long awaitedNanos() {

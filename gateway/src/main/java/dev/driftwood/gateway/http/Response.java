@@ -26,7 +26,7 @@ public final class Response {
     }
 
     /** @param heldBytes the memory that it takes until it has been sent. A streamed body's writer admits its own */
-    record Body(long length, long heldBytes, BodyWriter writer) {}
+    record Body(long length, long heldBytes, Optional<ByteString> inMemory, BodyWriter writer) {}
 
     private Response(int status, Body body) {
         this.status = status;
@@ -47,7 +47,7 @@ public final class Response {
                 + Math.min(
                         body.size(),
                         body.size() < HALF_A_REGION_BYTES ? ResponseBody.PIECE_BYTES : 2 * HALF_A_REGION_BYTES);
-        return new Response(status, new Body(body.size(), held, out -> out.writeWhole(body)))
+        return new Response(status, new Body(body.size(), held, Optional.of(body), out -> out.writeWhole(body)))
                 .with("Content-Type", contentType);
     }
 
@@ -56,7 +56,7 @@ public final class Response {
      * It is not called for {@code HEAD}, nor for an empty body.
      */
     public static Response streamed(int status, long length, BodyWriter writer) {
-        return new Response(status, new Body(length, 0, writer));
+        return new Response(status, new Body(length, 0, Optional.empty(), writer));
     }
 
     /** Sets a header. */
@@ -76,6 +76,11 @@ public final class Response {
 
     public int status() {
         return status;
+    }
+
+    /** It is empty for a body that is streamed. */
+    public Optional<ByteString> bodyInMemory() {
+        return body.inMemory();
     }
 
     HttpHeaders headers() {

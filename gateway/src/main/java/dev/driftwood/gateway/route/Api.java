@@ -28,8 +28,15 @@ public interface Api {
         return Deadline.after(PATIENCE);
     }
 
-    /** @param operation one of a fixed set of names, under which metrics count the request */
-    record Route(String operation, Answer answer) {}
+    /**
+     * @param operation one of a fixed set of names, under which metrics count the request
+     * @param mayBeginEarly whether the reply may begin before a slow answer is known
+     */
+    record Route(String operation, Answer answer, boolean mayBeginEarly) {
+        public Route(String operation, Answer answer) {
+            this(operation, answer, false);
+        }
+    }
 
     @FunctionalInterface
     interface Answer {

@@ -24,7 +24,7 @@ import java.util.function.UnaryOperator;
  */
 final class Copies {
     /** The AWS SDKs give every try of one call the same value. */
-    private static final String CALL_HEADER = "amz-sdk-invocation-id";
+    static final String CALL_HEADER = "amz-sdk-invocation-id";
 
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(1);
 

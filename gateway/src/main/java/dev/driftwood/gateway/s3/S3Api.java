@@ -82,7 +82,10 @@ public final class S3Api implements Api {
                         "The response-* parameters need a key that may read the object.");
             }
         }
-        return new Route(operation.label(), () -> perform(operation, resource, request, caller));
+        return new Route(
+                operation.label(),
+                () -> perform(operation, resource, request, caller),
+                EarlyReply.suits(operation, request));
     }
 
     /** A stranger learns nothing about a bucket that has no policy, not even that it exists. */

@@ -185,7 +185,9 @@ class WaitingWritesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A large upload can outlast its client's patience", with = "the client has heard nothing")
+    @ExpectedToFail(
+            issue = "A long copy is silent unless its client is an AWS SDK",
+            with = "the client has heard nothing")
     void aSlowCopyLetsItsClientKnowThatItGoesOn() throws Exception {
         assertHeardWhileWaiting(
                 "PUT /box/clip HTTP/1.1\r\nHost: node\r\nx-amz-copy-source: box/source\r\nContent-Length: 0\r\n\r\n");
@@ -211,7 +213,9 @@ class WaitingWritesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A large upload can outlast its client's patience", with = "the client has heard nothing")
+    @ExpectedToFail(
+            issue = "A long copy is silent unless its client is an AWS SDK",
+            with = "the client has heard nothing")
     void aSlowCompletionLetsItsClientKnowThatItGoesOn() throws Exception {
         String body =
                 "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"

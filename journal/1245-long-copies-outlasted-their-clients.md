@@ -1,0 +1,26 @@
+# Long copies and completions outlasted their clients (mended for the AWS SDKs)
+
+## How it showed
+
+A tester of clients found it. Entries [664](664-resent-completions-slowed-each-other.md) and [1049](1049-resent-copies-slowed-each-other.md) left it open: the AWS CLI gave up after five silent minutes, and aborted its upload.
+
+## Cause
+
+A copy, a part's copy and a completion sent nothing until they were saved.
+
+## Fix
+
+After 10 s they send 200 and XML's declaration, then a blank every 10 s, and then the result or the error, as S3 does. An error for want of a majority comes sooner, and keeps its status.
+
+That 200 must not pass for success. So it goes only to a client that sends `amz-sdk-invocation-id`, as the AWS SDKs do, which look for an error in the body. It is not sent over HTTP/1.0, where a reply that breaks off
+looks whole. The SDK for JavaScript looks only at the first 3000 bytes, so an error that would end later breaks the reply off instead, as does a bug.
+
+**Still open:** other clients hear nothing. One that looks only at the status would take a failed write for a saved one, and we cannot tell it from one that reads on.
+
+## Test
+
+`EarlyReplyTest` is new with the mechanism. The two tests of silence in `WaitingWritesTest` send no such header, and are still expected to fail.
+
+## Cost
+
+Such a reply has no `ETag` or version in its headers, and metrics count it as 200 even if it ends in an error. An SDK may retry a late error that is final.
