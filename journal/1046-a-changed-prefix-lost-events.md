@@ -14,12 +14,12 @@ A trigger keeps its former prefixes, each with the time at which it was replaced
 
 The writer's last known triggers would not do instead. They lack one that was made during the cut, and would go on acting on the old prefix for as long as the cut lasts.
 
-**Still open:** no message passes between the two sides, so only clocks can order the write and the replacement. A writer whose clock is over 2 s ahead loses the events of that last stretch, and one that is behind has as many too many.
+**Left open, and taken up in [entry 1220](1220-one-wrong-clock-lost-a-triggers-events.md) and [entry 1221](1221-former-prefixes-were-dropped-silently.md):** no message passes between the two sides, so only clocks can order the write and the replacement. A writer whose clock is over 2 s ahead loses the events of that last stretch, and one that is behind has as many too many.
 Former prefixes also share the entry's 16 KB with the arguments, and the oldest go first.
 
 ## Test
 
-`TriggerCatalogTest.aWriteThatIsMatchedLateIsCoveredByThePrefixThatWasInForce` failed without the fix. `soIsOneWhoseWritersClockIsAhead` is expected to fail.
+`TriggerCatalogTest.aWriteThatIsMatchedLateIsCoveredByThePrefixThatWasInForce` failed without the fix.
 
 ## Cost
 

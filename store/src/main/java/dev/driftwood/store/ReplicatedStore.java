@@ -124,7 +124,8 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
                         shards, transport, shelf, custody, Budget.forClients("uploads", 9 * sixteenth, 6 * sixteenth)),
                 settings.uploadLife(),
                 new BucketPasses(catalog),
-                catalog::leased);
+                catalog::leased,
+                transport.clock()::earliest);
         new FileService(shelf, custody, upkeep, remote, new Budget("served ranges", 2 * sixteenth), meters)
                 .serveOn(transport);
         transport.mentionDiskLoad(shelf::diskLoad);

@@ -129,6 +129,7 @@ final class AnsweringConnection extends Connection {
                 .setStarved(services.lag().isStarved())
                 .setFlapping(services.flaps().isHeldDown())
                 .setSlowDisk(services.ownDisk().isSlow())
+                .setWallMillis(System.currentTimeMillis())
                 .setLagNanos(services.lag().ownNanos());
     }
 

@@ -40,6 +40,7 @@ final class CallingConnection extends Connection {
     private final Ticker ticker;
     private final Lag lag;
     private final FlapDetector flaps;
+    private final MedianClock clock;
     private final AtomicLong lastCall = new AtomicLong();
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -51,6 +52,7 @@ final class CallingConnection extends Connection {
     /** Written by the event loop, and read by the caller once {@code ended} opens. */
     private static final class Call {
         final CountDownLatch ended = new CountDownLatch(1);
+        final long askedAt = System.nanoTime();
         final Deadline patience;
         final Deadline deadline;
         Head head = Head.getDefaultInstance();
@@ -82,13 +84,15 @@ final class CallingConnection extends Connection {
         }
     }
 
-    CallingConnection(Channel channel, NodeId node, Peer peer, Ticker ticker, Lag lag, FlapDetector flaps) {
+    CallingConnection(
+            Channel channel, NodeId node, Peer peer, Ticker ticker, Lag lag, FlapDetector flaps, MedianClock clock) {
         super(channel);
         this.node = node;
         this.peer = peer;
         this.ticker = ticker;
         this.lag = lag;
         this.flaps = flaps;
+        this.clock = clock;
         // Once this end has closed, or its process has died, the kernel would retransmit its requests for minutes.
         trySet(ChannelOption.SO_LINGER, 0);
     }
@@ -159,6 +163,7 @@ final class CallingConnection extends Connection {
         lag.waitedAtPeer(call.head.getWaitedNanos());
         lag.heardOfPeer(call.head.getLagNanos(), call.head.getSwamped());
         peer.said(call.head, call.repliedAt);
+        clock.heard(node, call.head.getWallMillis(), call.askedAt, call.repliedAt);
         return switch (call.head.getStatus()) {
             case ANSWERED -> call.reply.open(rpc.replies());
             case REFUSED -> throw new CallFailed.Refused(call.head.getReason());

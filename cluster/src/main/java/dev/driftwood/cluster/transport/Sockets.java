@@ -171,7 +171,8 @@ final class Sockets implements AutoCloseable {
                         peer,
                         tickers.computeIfAbsent(channel.eventLoop(), loop -> new Ticker(loop, services.lag())),
                         services.lag(),
-                        services.flaps());
+                        services.flaps(),
+                        services.clock());
                 channel.pipeline().addLast(connection);
                 peer.answeredAs(other.node());
                 result.complete(connection);

@@ -93,6 +93,10 @@ public final class Transport implements AutoCloseable {
         return services.lag();
     }
 
+    public MedianClock clock() {
+        return services.clock();
+    }
+
     public Address address() {
         return sockets.self().address();
     }

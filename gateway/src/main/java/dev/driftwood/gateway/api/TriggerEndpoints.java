@@ -121,6 +121,9 @@ public final class TriggerEndpoints {
             case PutResult.Saved(Trigger saved) -> Json.response(200, Description.of(saved, Optional.empty(), null));
             case PutResult.NameTaken() ->
                 throw ErrorCode.ACCESS_DENIED.because("A trigger of this name was made with other credentials.");
+            case PutResult.FormerPrefixesNeeded _ ->
+                throw ErrorCode.SERVICE_UNAVAILABLE.because("This trigger has no room for more of its former prefixes,"
+                        + " and some writes may still need them; try again once every shard is in touch.");
             case PutResult.TooMany() ->
                 throw ErrorCode.STORAGE_FULL.because(
                         "A cluster has at most " + TriggerCatalog.MAX_TRIGGERS + " triggers; delete some.");

@@ -34,7 +34,7 @@ public record Trigger(
         Optional<String> accessKey,
         Instant modified,
         List<FormerPrefix> formerPrefixes) {
-    /** A replacement takes longer than this to return, so writers' clocks may be this far ahead at no cost. */
+    /** A replacement takes longer than this to return, so two nodes' times may be this far apart at no cost. */
     private static final long CLOCK_ALLOWANCE_MILLIS = 2000;
 
     /** Outside a string, none of these is valid JSON. */
@@ -68,7 +68,10 @@ public record Trigger(
         }
     }
 
-    /** For an unmatched event. Its writer was cut off, so only clocks can tell whether it came before a replacement. */
+    /**
+     * For an unmatched event. Its writer was cut off, so only clocks can tell whether it came before a replacement. Both times are
+     * by a {@code MedianClock}, so a minority of wrong clocks does no harm.
+     */
     boolean covers(Event event) {
         return event.getObject().startsWith(prefix)
                 || formerPrefixes.stream()

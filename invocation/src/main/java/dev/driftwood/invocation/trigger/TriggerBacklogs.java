@@ -1,6 +1,7 @@
 package dev.driftwood.invocation.trigger;
 
 import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.store.outbox.Outbox;
 import dev.driftwood.store.outbox.Outboxes;
 import dev.driftwood.store.outbox.Outboxes.Survey;
 import dev.driftwood.store.wire.Backlog;
@@ -42,6 +43,16 @@ public final class TriggerBacklogs {
         Survey<List<Backlog>> survey = outboxes.survey(
                 maps.current(), OutboxQuery.getDefaultInstance(), (_, report) -> report.getBacklogsList());
         return new Partial<>(sum(survey.answers()), survey.unreachableShards());
+    }
+
+    /** Whether every shard answers, and none has an unmatched event. */
+    boolean areAllMatched() {
+        Survey<Boolean> survey = outboxes.survey(
+                maps.current(),
+                OutboxQuery.getDefaultInstance(),
+                (_, report) -> report.getBacklogsList().stream()
+                        .noneMatch(backlog -> backlog.getSubscription() == Outbox.UNMATCHED));
+        return survey.unreachableShards() == 0 && !survey.answers().contains(false);
     }
 
     /** The failed events, the most recently written first. */

@@ -12,11 +12,13 @@ import dev.driftwood.store.wire.Subscription;
 import dev.driftwood.store.wire.Subscription.FormerPrefix;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -49,27 +51,49 @@ public final class TriggerCatalog {
         record TooMany() implements PutResult {}
 
         record TooManyOfKey() implements PutResult {}
+
+        /** The entry has no room for these, and a shard may have events that they cover. */
+        record FormerPrefixesNeeded(List<FormerPrefix> prefixes) implements PutResult {}
     }
 
     private final Catalog catalog;
+    private final InstantSource clock;
+    private final BooleanSupplier areAllEventsMatched;
     private final Subscriptions subscriptions = new Subscriptions();
     private final SecureRandom ids = new SecureRandom();
 
-    TriggerCatalog(Catalog catalog) {
+    /** @param areAllEventsMatched asks every shard */
+    TriggerCatalog(Catalog catalog, InstantSource clock, BooleanSupplier areAllEventsMatched) {
         this.catalog = catalog;
+        this.clock = clock;
+        this.areAllEventsMatched = areAllEventsMatched;
     }
 
     /** If it saves the trigger, it returns once every write that begins on any node is covered. */
     public PutResult put(String name, Draft draft, Predicate<Trigger> mayReplace) {
-        PutResult result = catalog.change(
-                Deadline.after(CHANGE_PATIENCE), transaction -> put(transaction, name, draft, mayReplace));
+        PutResult result = save(name, draft, mayReplace);
         if (result instanceof PutResult.Saved) {
             catalog.awaitOldLeases();
         }
         return result;
     }
 
-    PutResult put(Transaction transaction, String name, Draft draft, Predicate<Trigger> mayReplace) {
+    /** A prefix that was replaced before every shard was found without unmatched events has nothing left to cover. */
+    PutResult save(String name, Draft draft, Predicate<Trigger> mayReplace) {
+        Function<List<FormerPrefix>, PutResult> without = needless -> catalog.change(
+                Deadline.after(CHANGE_PATIENCE), transaction -> put(transaction, name, draft, mayReplace, needless));
+        PutResult result = without.apply(List.of());
+        return result instanceof PutResult.FormerPrefixesNeeded(var prefixes) && areAllEventsMatched.getAsBoolean()
+                ? without.apply(prefixes)
+                : result;
+    }
+
+    private PutResult put(
+            Transaction transaction,
+            String name,
+            Draft draft,
+            Predicate<Trigger> mayReplace,
+            List<FormerPrefix> needless) {
         Optional<Entry<Subscription>> entry = find(transaction, name);
         Optional<Trigger> old = entry.map(Trigger::of);
         if (old.isPresent() && !mayReplace.test(old.get())) {
@@ -95,25 +119,30 @@ public final class TriggerCatalog {
                         .setAccessKey(draft.accessKey().orElse(""))
                         .build()
                         .toByteString());
-        old.ifPresent(replaced -> keepPrefixesOf(replaced, subscription, transaction.now()));
+        if (old.isPresent()) {
+            keepPrefixesOf(old.get(), subscription, needless);
+            int room = Math.max(MAX_ENTRY_BYTES, entry.orElseThrow().value().getSerializedSize());
+            if (subscription.build().getSerializedSize() > room
+                    && !needless.containsAll(old.get().formerPrefixes())) {
+                return new PutResult.FormerPrefixesNeeded(old.get().formerPrefixes());
+            }
+        }
         removeAllBut(slot, name, transaction);
         long revision = transaction.put(Subscriptions.SECTION, slot.get(), subscription.build());
         return new PutResult.Saved(
                 Trigger.of(new Entry<>(slot.get(), subscription.build(), revision, transaction.now())));
     }
 
-    /** Those that the new prefix covers are not needed. The oldest make room. */
-    private static void keepPrefixesOf(Trigger replaced, Subscription.Builder next, Instant now) {
+    /** Those that the new prefix covers are not needed either. */
+    private void keepPrefixesOf(Trigger replaced, Subscription.Builder next, List<FormerPrefix> needless) {
         var last = FormerPrefix.newBuilder()
                 .setPrefix(replaced.prefix())
-                .setReplacedMillis(now.toEpochMilli())
+                .setReplacedMillis(clock.millis())
                 .build();
         Stream.concat(replaced.formerPrefixes().stream(), Stream.of(last))
-                .filter(former -> !former.getPrefix().startsWith(next.getPrefix()))
+                .filter(former ->
+                        !needless.contains(former) && !former.getPrefix().startsWith(next.getPrefix()))
                 .forEach(next::addFormerPrefixes);
-        while (next.getFormerPrefixesCount() > 0 && next.build().getSerializedSize() > MAX_ENTRY_BYTES) {
-            next.removeFormerPrefixes(0);
-        }
     }
 
     private static Optional<Entry<Subscription>> find(Transaction transaction, String name) {

@@ -50,8 +50,9 @@ public final class TriggerService implements AutoCloseable {
         groups = cluster.groups();
         functions = invocations.functions();
         var outboxes = new Outboxes(groups);
-        catalog = new TriggerCatalog(cluster.store().catalog());
         backlogs = new TriggerBacklogs(outboxes, cluster.maps());
+        catalog = new TriggerCatalog(
+                cluster.store().catalog(), cluster.transport().clock()::latest, backlogs::areAllMatched);
         invoker = new TriggerInvoker(catalog, grantsOfKey, invocations.invocations(), outboxes);
         dispatcher = new TriggerDispatcher(invoker, cores, Thread::startVirtualThread, System::nanoTime);
         upkeep = new OutboxUpkeep(

@@ -17,7 +17,6 @@ import dev.driftwood.store.catalog.Transaction;
 import dev.driftwood.store.object.StoreException;
 import dev.driftwood.store.outbox.Subscriptions;
 import dev.driftwood.store.wire.Event;
-import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -34,7 +33,9 @@ class TriggerCatalogTest {
 
     private final MemoryCatalog groups = new MemoryCatalog();
     private final Catalog catalog = groups.onANewNode();
-    private final TriggerCatalog triggers = new TriggerCatalog(catalog);
+    private final TriggerCatalog triggers = triggersIn(catalog);
+    private Instant medianTime = Instant.now();
+    private boolean areAllEventsMatched;
 
     @Test
     void whateverTheirNamesTriggersLeaveHalfOfEachSegmentToTheOwner() {
@@ -94,50 +95,73 @@ class TriggerCatalogTest {
     void norIfItIsDeletedThroughANodeThatHasNeverSeenTheLostOne() {
         loseAndMakeAgain("lost");
 
-        assertThat(new TriggerCatalog(groups.onANewNode()).delete("lost", _ -> true))
-                .isTrue();
+        assertThat(triggersIn(groups.onANewNode()).delete("lost", _ -> true)).isTrue();
 
         assertThat(triggers.list()).isEmpty();
     }
 
     @Test
     void aWriteThatIsMatchedLateIsCoveredByThePrefixThatWasInForce() {
-        Trigger first = moveTo("box/first/");
+        moveTo("box/first/");
         moveTo("box/second/");
         moveTo("box/third/");
         Trigger last = moveTo("box/third/");
 
-        assertThat(last.covers(written("box/first/key", first.modified()))).isTrue();
-        assertThat(last.covers(written("box/second/key", first.modified()))).isTrue();
-        assertThat(last.covers(written("box/other/key", first.modified()))).isFalse();
-        assertThat(last.covers(written("box/first/key", last.modified().plusSeconds(3))))
+        assertThat(last.covers(written("box/first/key", medianTime))).isTrue();
+        assertThat(last.covers(written("box/second/key", medianTime))).isTrue();
+        assertThat(last.covers(written("box/other/key", medianTime))).isFalse();
+        assertThat(last.covers(written("box/first/key", medianTime.plusSeconds(3))))
                 .isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "With a wrong clock, changing a trigger's prefix during a cut can miss writes",
-            with = "it is covered")
-    void soIsOneWhoseWritersClockIsAhead() {
-        Trigger first = moveTo("box/first/");
+    void soIsOneThatCameBeforeTheReplacementByMostClocksThoughTheReplacersIsBehind() {
+        medianTime = medianTime.plusSeconds(3600);
+        moveTo("box/first/");
 
-        assertThat(moveTo("box/second/")
-                        .covers(written("box/first/key", first.modified().plusSeconds(3600))))
-                .as("it is covered")
+        assertThat(moveTo("box/second/").covers(written("box/first/key", medianTime)))
                 .isTrue();
     }
 
     @Test
-    void formerPrefixesAreBounded() {
-        IntStream.range(0, 40).forEach(i -> moveTo("box/" + i + "x".repeat(1000)));
+    void aReplacementIsRefusedRatherThanForgetAPrefixThatAnEventMayNeed() {
+        moveTo("box/first/");
+        IntStream.range(0, 40).forEach(i -> moveTo(longPrefix(i)));
 
+        assertThat(triggers.list().getFirst().covers(written("box/first/key", medianTime)))
+                .isTrue();
+        assertThat(save(longPrefix(40))).isInstanceOf(PutResult.FormerPrefixesNeeded.class);
         assertThat(triggers.list().getFirst().formerPrefixes()).hasSizeBetween(10, 15);
     }
 
+    @Test
+    void formerPrefixesMakeRoomOnceAllEventsAreMatchedButForTheOneThatWasInForce() {
+        areAllEventsMatched = true;
+        moveTo(longPrefix(0));
+
+        for (int i = 1; i < 40; i++) {
+            Trigger moved = moveTo(longPrefix(i));
+            assertThat(moved.prefix()).isEqualTo(longPrefix(i));
+            assertThat(moved.covers(written(longPrefix(i - 1), medianTime))).isTrue();
+            assertThat(moved.formerPrefixes()).hasSizeLessThan(16);
+        }
+    }
+
+    private TriggerCatalog triggersIn(Catalog copy) {
+        return new TriggerCatalog(copy, () -> medianTime, () -> areAllEventsMatched);
+    }
+
+    private static String longPrefix(int number) {
+        return "box/" + number + "x".repeat(1000);
+    }
+
     private Trigger moveTo(String prefix) {
-        var draft = new Draft(prefix, "f", "{}", Optional.empty());
-        change(transaction -> triggers.put(transaction, "moved", draft, _ -> true));
+        save(prefix);
         return triggers.list().getFirst();
+    }
+
+    private PutResult save(String prefix) {
+        return triggers.save("moved", new Draft(prefix, "f", "{}", Optional.empty()), _ -> true);
     }
 
     private static Event written(String object, Instant at) {
@@ -153,15 +177,12 @@ class TriggerCatalogTest {
         put(name, "key", "{}");
         groups.reviveEmpty();
         var draft = new Draft("box/", "f", "again", Optional.of("key"));
-        groups.onANewNode()
-                .change(
-                        Deadline.after(Duration.ofMinutes(1)),
-                        transaction -> triggers.put(transaction, name, draft, _ -> true));
+        triggersIn(groups.onANewNode()).save(name, draft, _ -> true);
     }
 
     private PutResult put(String name, String key, String arguments) {
         var draft = new Draft("box/", "f", arguments, Optional.of(key));
-        return change(transaction -> triggers.put(transaction, name, draft, _ -> true));
+        return triggers.save(name, draft, _ -> true);
     }
 
     private void fill(int segment, int bytes) {

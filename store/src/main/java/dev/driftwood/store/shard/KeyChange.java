@@ -201,7 +201,10 @@ final class KeyChange {
             Event event = Event.newBuilder()
                     .setObjectBytes(name)
                     .setVersion(version.getNumber())
-                    .setWrittenMillis(write.getModifiedMillis())
+                    .setWrittenMillis(
+                            write.getNotify().hasWrittenMillis()
+                                    ? write.getNotify().getWrittenMillis()
+                                    : write.getModifiedMillis())
                     .addAllCauses(write.getNotify().getCausesList())
                     .build();
             Outbox.beside(table).publish(event, write.getNotify().getSubscriptionsList());

@@ -31,7 +31,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,10 +45,16 @@ public final class Writer {
     private final ContentDeduplicator deduplicator = new ContentDeduplicator();
     private final BucketGate buckets;
     private final Supplier<Optional<Snapshot>> leasedCatalog;
+    private final InstantSource medianClock;
     private final Subscriptions subscriptions = new Subscriptions();
 
     public Writer(
-            Uploads uploads, Duration ticketLife, BucketGate buckets, Supplier<Optional<Snapshot>> leasedCatalog) {
+            Uploads uploads,
+            Duration ticketLife,
+            BucketGate buckets,
+            Supplier<Optional<Snapshot>> leasedCatalog,
+            InstantSource medianClock) {
+        this.medianClock = medianClock;
         this.leasedCatalog = leasedCatalog;
         this.uploads = uploads;
         this.tickets = new Tickets(uploads.shards(), ticketLife);
@@ -174,9 +180,13 @@ public final class Writer {
         if (!write.hasDelete() && !name.bucket().equals(ObjectName.SYSTEM_BUCKET)) {
             leasedCatalog
                     .get()
-                    .map(catalog -> subscriptions.matching(catalog, write.getName()))
-                    .orElse(List.of(Outbox.UNMATCHED))
-                    .forEach(subscription -> write.getNotifyBuilder().addSubscriptions(subscription));
+                    .ifPresentOrElse(
+                            catalog -> subscriptions
+                                    .matching(catalog, write.getName())
+                                    .forEach(id -> write.getNotifyBuilder().addSubscriptions(id)),
+                            () -> write.getNotifyBuilder()
+                                    .addSubscriptions(Outbox.UNMATCHED)
+                                    .setWrittenMillis(medianClock.millis()));
         }
         return write;
     }

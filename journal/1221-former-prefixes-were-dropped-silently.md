@@ -1,0 +1,21 @@
+# A trigger's former prefixes were dropped silently
+
+## How it showed
+
+The author of [entry 1046](1046-a-changed-prefix-lost-events.md) left it open. After many changes of a long prefix during one cut, writes under the first ones fired nothing.
+
+## Cause
+
+The oldest prefixes made room in the entry's 16 KB, whether or not an unmatched event still needed them.
+
+## Fix
+
+A replacement that does not fit asks every shard. If all answer and none has an unmatched event, it drops the prefixes that had been replaced before it asked. Otherwise it changes nothing, and gets 503.
+
+## Test
+
+`TriggerCatalogTest.aReplacementIsRefusedRatherThanForgetAPrefixThatAnEventMayNeed` failed without the fix. `formerPrefixesMakeRoomOnceAllEventsAreMatchedButForTheOneThatWasInForce` replaces `formerPrefixesAreBounded`.
+
+## Cost
+
+One change of a prefix in several hundred, or one in 15 with the longest prefixes, needs every shard.
