@@ -1,4 +1,4 @@
-# A file took the name of a folder (mostly mended)
+# A file took the name of a folder
 
 ## How it showed
 
@@ -12,11 +12,11 @@ The folder is the object `NAME/`, and both calls looked only at `NAME`.
 
 They look the folder's object up too, and fail with `EEXIST` and `EISDIR`.
 
-**Still open:** a folder that is made between that look-up and the file's creation, since the two objects are in different shards. Looking again afterwards would cost every lock a further look-up, and fail both programs. Nor is a folder seen that nobody made, which would take a listing.
+**Left open until [entry 1222](1222-a-file-and-a-folder-raced-for-one-name.md):** a folder that is made between that look-up and the file's creation, since the two objects are in different shards. Looking again afterwards would cost every lock a further look-up, and fail both programs. Nor is a folder seen that nobody made, which would take a listing.
 
 ## Test
 
-`FilesTest.neitherAnExclusiveFileNorARenamedOneTakesTheNameOfAFolderThatWasMade` failed without the fix. `ConcurrentFilesTest.aFileIsNotCreatedExclusivelyJustAfterAnotherHasMadeAFolderOfItsName` is expected to fail.
+`FilesTest.neitherAnExclusiveFileNorARenamedOneTakesTheNameOfAFolderThatWasMade` failed without the fix.
 
 ## Cost
 

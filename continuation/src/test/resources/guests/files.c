@@ -760,6 +760,19 @@ static void lock_by_file(void) {
   CHECK(unlink("/counters/lock") == 0);
 }
 
+static void claim_by_a_folder(void) {
+  if (mkdir("/b/name", 0777) == 0) printf("mine");
+}
+
+static void claim_by_an_open_file(void) {
+  if (open("/b/name", O_WRONLY | O_CREAT | O_EXCL) >= 0) put("/b/note", "taken"), printf("mine");
+}
+
+static void claim_by_a_closed_file(void) {
+  int file = open("/b/name", O_WRONLY | O_CREAT | O_EXCL);
+  if (file >= 0 && write(file, "pid", 3) == 3 && close(file) == 0) printf("mine");
+}
+
 static void edit_in_place(void) {
   FILE *file = fopen("/counters/n", "r+");
   int n;
@@ -880,6 +893,7 @@ int main(int argc, char **argv) {
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
+               CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

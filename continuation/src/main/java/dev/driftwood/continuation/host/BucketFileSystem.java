@@ -131,7 +131,7 @@ final class BucketFileSystem implements FileSystem {
         Errno.require(environment.lookUps.stat(name, null).ifPermitted() == null && !isFolder(name), Errno.EXISTS);
         var marker = new Effect.Write(name + "/", ByteString.EMPTY, new Condition.IfAbsent())
                 .bySqlite(environment.locks.isOfDatabase(name + "/"));
-        Errno.require(environment.effects.mutate(0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
+        Errno.require(environment.claims.create(marker.key(), 0, () -> marker) instanceof Answer.Written, Errno.EXISTS);
         environment.locks.take(marker.key());
     }
 

@@ -33,6 +33,7 @@ public final class Environment {
     final Inodes inodes;
     final Descriptors descriptors;
     final WriteBehind writeBehind;
+    final Claims claims;
     final Locks locks;
     final ReadSet reads;
     final StaleReads staleReads;
@@ -74,6 +75,7 @@ public final class Environment {
         this.inodes = new Inodes(this, owned.getInodesList());
         this.descriptors = new Descriptors(this, owned.getDescriptorsMap());
         this.writeBehind = new WriteBehind(this, owned.getWriteBehind());
+        this.claims = new Claims(effects, owned.getClaim());
         this.locks = new Locks(this, owned.getLocks());
         this.reads = new ReadSet(this, owned.getReadsList());
         this.staleReads = new StaleReads(this, owned.getStaleReads());
@@ -117,6 +119,7 @@ public final class Environment {
                 .setStdinPosition(process.inputPosition())
                 .addAllInodes(inodes.toWire())
                 .setWriteBehind(writeBehind.toWire())
+                .setClaim(claims.toWire())
                 .setLocks(locks.toWire())
                 .addAllReads(reads.toWire())
                 .setStaleReads(staleReads.toWire())

@@ -8,6 +8,7 @@ import dev.driftwood.continuation.Outcome.Failed;
 import dev.driftwood.continuation.host.Interruption.Failure;
 import dev.driftwood.continuation.wire.WriteBehindState;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,7 @@ final class WriteBehind {
 
     private void createEmpty(Inode lock) {
         var write = new Effect.Write(lock.name, ByteString.EMPTY, new Condition.IfAbsent());
-        if (!(environment.effects.mutate(0, () -> write) instanceof Answer.Written written)) {
+        if (!(environment.claims.create(lock.name, 0, () -> write) instanceof Answer.Written written)) {
             throw conflict(lock.name, "created");
         }
         environment.reads.noteSaved(lock.name, written);
@@ -179,7 +180,10 @@ final class WriteBehind {
                 && environment.inodes.storedAt(inode.name).size() == 1
                 && !environment.descriptors.hasObjectOpen(inode.name);
         boolean mayOnlyCreate = environment.staleReads.mayOnlyCreate(inode);
-        Answer answer = environment.effects.mutate(inode.draftBytes(), () -> inode.mutation(isUnseen, mayOnlyCreate));
+        Supplier<Effect.Mutation> mutation = () -> inode.mutation(isUnseen, mayOnlyCreate);
+        Answer answer = inode.isExclusive
+                ? environment.claims.create(inode.name, inode.draftBytes(), mutation)
+                : environment.effects.mutate(inode.draftBytes(), mutation);
         if (answer instanceof Answer.ConditionFailed && !inode.onlyNeedsToExist()) {
             if (!mayOnlyCreate && inode.isEditOfNothing() && environment.locks.holdsAny()) {
                 inode.wasCreatedMeanwhile = true;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,13 +196,31 @@ class ConcurrentFilesTest {
     }
 
     @Test
-    @ExpectedToFail(issue = "A file and a folder can get one name", with = "both took the lock")
     void aFileIsNotCreatedExclusivelyJustAfterAnotherHasMadeAFolderOfItsName() {
         objects.put("counters/n", "0".getBytes(UTF_8));
 
         assertThat(besideAnotherWriter("lock_by_file", Effect.Write.class::isInstance, "counters/lock/"))
                 .withFailMessage("both took the lock")
                 .isInstanceOf(Failed.class);
+        assertThat(objects.get("counters/lock")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"claim_by_an_open_file", "claim_by_a_closed_file"})
+    void inNoOrderDoAFileAndAFolderBothGetOneNameAndWhoeverLosesLeavesNothing(String byFile) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            objects = new LocalObjects();
+            objects.createBucket("b");
+
+            List<Outcome> outcomes = inRandomTurns(seed, "claim_by_a_folder", byFile);
+
+            var mine = new Outcome.Succeeded("mine", "");
+            assertThat(outcomes).as("seed %d", seed).isNotEqualTo(List.of(mine, mine));
+            assertThat(objects.get("b/name/").isPresent())
+                    .isEqualTo(outcomes.getFirst().equals(mine));
+            assertThat(objects.get("b/name").isPresent())
+                    .isEqualTo(outcomes.getLast().equals(mine));
+        }
     }
 
     @Test
@@ -422,6 +441,23 @@ class ConcurrentFilesTest {
         } else if (write.key().startsWith("b/lock") && write.condition() instanceof Condition.IfAbsent) {
             counterWhenLocked = counter();
         }
+    }
+
+    private List<Outcome> inRandomTurns(int seed, String... names) {
+        var random = new Random(seed);
+        return LocalRunner.onGuestThread(() -> {
+            Step[] steps = Stream.of(names).map(name -> start(FILES, name)).toArray(Step[]::new);
+            while (Stream.of(steps).anyMatch(Step.Yielded.class::isInstance)) {
+                int turn = random.nextInt(steps.length);
+                if (steps[turn] instanceof Step.Yielded(var _, var rest)) {
+                    Step.Yielded moved = move(FILES, rest);
+                    steps[turn] = moved.rest().resume(answer(moved));
+                }
+            }
+            return Stream.of(steps)
+                    .map(step -> ((Step.Finished) step).outcome())
+                    .toList();
+        });
     }
 
     private List<Effect> randomCalls(int seed, boolean moves) {

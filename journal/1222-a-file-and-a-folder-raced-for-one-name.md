@@ -1,0 +1,22 @@
+# A file and a folder raced for one name, and both got it
+
+## How it showed
+
+The author of [entry 662](662-a-file-took-the-name-of-a-folder.md) left it open. If one program called `mkdir` just as another created that name with `O_EXCL`, both held the lock.
+
+## Cause
+
+The two write different objects, and each looked for the other's only before its own write.
+
+## Fix
+
+Each looks again after its write, so at least one finds the other. That one deletes its own version, and loses as it would to one of its own kind: `mkdir` gives `EEXIST`, and the file's program fails as `conflict`. `Claims` has the argument.
+
+## Test
+
+`ConcurrentFilesTest.inNoOrderDoAFileAndAFolderBothGetOneNameAndWhoeverLosesLeavesNothing` and `aFileIsNotCreatedExclusivelyJustAfterAnotherHasMadeAFolderOfItsName` failed without the fix.
+
+## Cost
+
+One more look-up for each folder that is made and each exclusive file that is saved, and so for each SQLite transaction. It goes to a shard that the call needed already. The continuation's format has changed.
+In a close race both can lose. A loser's writes list its object and that object's deletion, and others can see the object in between.
