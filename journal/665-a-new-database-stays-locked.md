@@ -1,4 +1,4 @@
-# A failure in a new database's first transaction can leave it locked (open)
+# A failure in a new database's first transaction can leave it locked (mended in entry 1223)
 
 ## How it showed
 
@@ -10,12 +10,12 @@ A lock is [known as SQLite's](430-sqlite-stayed-locked-after-its-commit.md) by t
 
 ## Fix
 
-None. Up to then SQLite has only asked an empty file for 100 bytes and made `NAME.lock`, as a program with a counter and a buffer of that size would. Releasing that one's lock could show half of an update, which is worse than a lock that stays.
+None until [entry 1223](1223-a-new-database-is-known-by-its-program.md). Up to then SQLite has only asked an empty file for 100 bytes and made `NAME.lock`, as a program with a counter and a buffer of that size would. Releasing that one's lock could show half of an update, which is worse than a lock that stays.
 Create the database in a transaction that saves nothing else.
 
 ## Test
 
-`FilesOnAClusterTest.soIsThatOfADatabaseInItsFirstTransaction` is expected to fail.
+See that entry.
 
 ## Cost
 

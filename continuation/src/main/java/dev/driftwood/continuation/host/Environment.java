@@ -27,6 +27,8 @@ public final class Environment {
     /** These belong to the image, and do not travel. */
     final List<Resource> resources;
 
+    final SqliteCode sqlite;
+
     final Reservation reservation;
     final GuestMemory memory;
     final Effects effects;
@@ -57,6 +59,7 @@ public final class Environment {
             OwnedValues owned,
             List<ViewReference> views,
             List<Resource> resources,
+            SqliteCode sqlite,
             Limits limits,
             Slot slot,
             Reservation reservation) {
@@ -68,6 +71,7 @@ public final class Environment {
         reservation.takeOnHeap(owned.getArguments().size());
         this.arguments = owned.getArguments();
         this.resources = resources;
+        this.sqlite = sqlite;
         this.reservation = reservation;
         this.effects = new Effects(limits, reservation, owned.getEffects(), owned.getWrittenBytes(), owned.getIsTask());
         this.looks = new LookLog(effects, owned);

@@ -37,7 +37,7 @@ final class Inode {
     /** How many locks the run had {@linkplain Locks#taken taken} when it last changed this. */
     int locksAtChange;
 
-    /** The run has seen SQLite's header in it. */
+    /** The run has seen SQLite's header in it, or SQLite has looked for one while it was empty. */
     boolean isDatabase;
 
     /** Since its last change it has been synced, or its own lock is being released. SQLite does neither in mid-transaction. */
@@ -202,6 +202,7 @@ final class Inode {
         MemorySegment drafted = draft.contents().asSlice(from, Math.min(length - storedBytes, draft.size() - from));
         noteRead(environment, offset, length);
         if (storedBytes == 0) {
+            isDatabase |= draftStart + draft.size() == 0 && environment.sqlite.opensByReading(offset, length);
             return new Answer.Bytes(drafted);
         }
         environment.writeBehind.beforeRead();

@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class SqliteHeader {
+    static final int BYTES = 100;
+
     private static final ByteString MAGIC = ByteString.copyFromUtf8("SQLite format 3\0");
-    private static final int BYTES = 100;
     private static final int PAGE_BYTES_AT = 16;
     private static final int PAGES_AT = 28;
 

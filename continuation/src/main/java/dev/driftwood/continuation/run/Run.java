@@ -73,7 +73,8 @@ final class Run {
             reservation.takeOnHeap(sandbox.heapBytes());
             sandbox.lendTo(this);
             sandbox.growTo(memoryBytes);
-            environment = new Environment(owned, views, program.image.resources, limits, sandbox.slot, reservation);
+            environment = new Environment(
+                    owned, views, program.image.resources, program.image.sqlite, limits, sandbox.slot, reservation);
         } catch (RuntimeException | Error e) {
             release(taken);
             throw e;

@@ -4,6 +4,7 @@ import static dev.driftwood.continuation.wire.Resource.DATA_FIELD_NUMBER;
 import static dev.driftwood.continuation.wire.Resource.NAME_FIELD_NUMBER;
 
 import dev.driftwood.continuation.host.Resource;
+import dev.driftwood.continuation.host.SqliteCode;
 import dev.driftwood.continuation.mapped.MappedBytes;
 import dev.driftwood.continuation.mapped.MessageFields;
 import dev.driftwood.continuation.memory.Image;
@@ -25,6 +26,7 @@ final class StoredImage {
 
     final MappedBytes bytes;
     final List<Resource> resources;
+    final SqliteCode sqlite;
 
     private final Optional<MappedBytes> startUp;
     private final @Nullable PausedRun parsedStartUp;
@@ -36,6 +38,7 @@ final class StoredImage {
                 .map(resource -> new Resource(
                         fieldOf(resource, NAME_FIELD_NUMBER).toByteString(), fieldOf(resource, DATA_FIELD_NUMBER)))
                 .toList();
+        sqlite = new SqliteCode(bytes);
         startUp = MessageFields.each(bytes, ProgramImage.START_UP_FIELD_NUMBER).findFirst();
         parsedStartUp = startUp.filter(stored -> stored.size() <= MAX_PARSED_BYTES)
                 .map(StoredImage::parse)

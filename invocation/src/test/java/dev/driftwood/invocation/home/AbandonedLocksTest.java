@@ -90,6 +90,18 @@ class AbandonedLocksTest {
     }
 
     @Test
+    void evenIfOtherFilesWereSavedWhileItWasEmpty() {
+        afterEachWrite("attach '/b/new.db' as new; begin; create table new.u(n);" + UPDATE + "commit", where -> {
+            if (!isLocked("b/a.db")) {
+                assertThat(isLocked("b/new.db")).as(where).isFalse();
+                assertThat(run("b/new.db", "select count(*) from sqlite_schema; pragma integrity_check"))
+                        .as(where)
+                        .isEqualTo(run("b/a.db", "select distinct n from t") + "ok\n");
+            }
+        });
+    }
+
+    @Test
     void twoDatabasesStayLockedOnlyWhileTheirTransactionHasSavedOneAndNotCommitted() {
         var locked = new ArrayList<String>();
         afterEachWrite("attach '/b/b.db' as b; begin; update main.t set n = 1; update b.t set n = 1; commit", where -> {
