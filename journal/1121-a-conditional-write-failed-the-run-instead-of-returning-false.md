@@ -19,7 +19,7 @@ The case `swap_again_after_a_refusal` of `ConcurrentFilesTest.aProgramThatHasRea
 ## Cost
 
 The continuation's format has changed. The write is still a `conflict` if the program has unsaved changes, or has created a file since the outdated read, since those may hold what it read.
-That stays open. `ConcurrentFilesTest.aConditionalWriteMayBeTriedAgainWhileAnUnrelatedFileIsUnsaved` shows the first of the two, and is expected to fail.
+That stays open. `ConcurrentFilesTest.aConditionalWriteMayBeTriedAgainWhileAnUnrelatedFileIsUnsaved` shows the first of the two, and is expected to fail. [Entry 1224](1224-two-remainders-of-refused-writes.md) has the rest.
 
 ## What was tried against it
 

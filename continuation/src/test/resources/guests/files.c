@@ -469,6 +469,24 @@ static void swap_again_with_an_unsaved_log(void) {
   swap_again_after_a_refusal();
 }
 
+static void swap_again_after_creating_a_file(void) {
+  char text[3];
+  dw_object object = open_before_a_marker();
+  dw_read(object, 0, text, sizeof text);
+  dw_put("b/log", "began", 5, NULL);
+  CHECK(!swap(object) && swap(dw_open("b/data")));
+}
+
+static void give_up_after_a_refusal(void) {
+  printf(swap(open_before_a_marker()) ? "saved" : "refused");
+  dw_delete("b/marker");
+}
+
+static void ignore_a_refusal(void) {
+  swap(open_before_a_marker()), printf("saved");
+  dw_delete("b/marker");
+}
+
 static void swap_unread_after_a_refusal(void) {
   CHECK(!swap(open_before_a_marker()));
   dw_write_if("b/data", "new", 3, dw_describe(dw_open("b/data")).version, NULL);
@@ -889,6 +907,7 @@ int main(int argc, char **argv) {
                CASE(swap_again_after_a_refusal), CASE(swap_unread_after_a_refusal), CASE(swap_after_a_stale_read_without_a_refusal),
                CASE(replace_after_eight_ranges), CASE(replace_after_nine_ranges), CASE(replace_with_an_old_descriptor),
                CASE(swap_again_with_a_saved_log), CASE(swap_again_with_an_unsaved_log),
+               CASE(swap_again_after_creating_a_file), CASE(give_up_after_a_refusal), CASE(ignore_a_refusal),
                CASE(swap_again_after_another_stale_read_and_the_release),
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),

@@ -139,6 +139,34 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            issue = "A program that reads again after losing a race can still get a conflict",
+            with = "code=conflict")
+    void orAfterAnUnrelatedFileHasBeenCreated() {
+        aProgramThatHasReadTheNewerVersionMayReplaceIt("swap_again_after_creating_a_file");
+    }
+
+    @Test
+    void aProgramMayGiveUpWhenItsConditionalWriteIsRefused() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("give_up_after_a_refusal")).isEqualTo(new Outcome.Succeeded("refused", ""));
+        assertThat(textOf("b/data")).isEqualTo("another");
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "A program that ignores a refused write succeeds without it, even under a lock",
+            with = "it succeeded without its write")
+    void oneThatTrustsItsLockAndIgnoresTheRefusalFails() {
+        objects.put("b/data", "old".getBytes(UTF_8));
+
+        assertThat(besideAnotherWriter("ignore_a_refusal"))
+                .withFailMessage("it succeeded without its write")
+                .isInstanceOf(Failed.class);
+    }
+
+    @Test
     void aTasksEighthRangeCountsAsReadAgain() {
         assertReplacesALongerVersion("replace_after_eight_ranges");
     }
