@@ -18,8 +18,10 @@ Acting on both would need no clock, but then a trigger would act outside its pre
 
 ## Test
 
-`TriggerCatalogTest.soIsOneThatCameBeforeTheReplacementByMostClocksThoughTheReplacersIsBehind` failed without the fix. `MedianClockTest` has the writer's side, and its
-`aNodeKnowsTheTimeThoughMostClocksHaveBeenSetBack` is expected to fail. It replaces `soIsOneWhoseWritersClockIsAhead`, which gave the event its time by hand.
+`TriggerCatalogTest.soIsOneThatCameBeforeTheReplacementByMostClocksThoughTheReplacersIsBehind` and `VersionTimesTest.anUnmatchedEventIsDatedByMostClocksAndNotByItsWriters` failed without the fix.
+`MedianClockTest.aNodeKnowsTheTimeThoughMostClocksHaveBeenSetBack` is expected to fail. It replaces `soIsOneWhoseWritersClockIsAhead`, which gave the event its time by hand.
+
+On nine processes, the author set the writer's clock an hour ahead, then the replacer's an hour behind, and then each wrong the other way. Each time all four writes before the change were acted on, and none of three after it.
 
 ## Cost
 

@@ -16,6 +16,8 @@ A replacement that does not fit asks every shard. If all answer and none has an 
 
 `TriggerCatalogTest.aReplacementIsRefusedRatherThanForgetAPrefixThatAnEventMayNeed` failed without the fix. `formerPrefixesMakeRoomOnceAllEventsAreMatchedButForTheOneThatWasInForce` replaces `formerPrefixesAreBounded`.
 
+On nine processes, the last two of 17 changes to prefixes of 1 KB got 503 during a cut. All four earlier writes were acted on once it had healed, and a further change then succeeded.
+
 ## Cost
 
 One change of a prefix in several hundred, or one in 15 with the longest prefixes, needs every shard.

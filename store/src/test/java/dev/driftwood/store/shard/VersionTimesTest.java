@@ -6,7 +6,11 @@ import static dev.driftwood.store.shard.MemoryShard.putting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.store.object.Condition;
+import dev.driftwood.store.outbox.Outbox;
+import dev.driftwood.store.wire.Event;
 import dev.driftwood.store.wire.Locate;
+import dev.driftwood.store.wire.Notify;
+import dev.driftwood.store.wire.Stage;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,17 @@ class VersionTimesTest {
         shard.age(TICKET_LIFE + 1);
 
         assertThat(putAt(10_000).getEarlierModifiedMillis()).isEqualTo(60_500);
+    }
+
+    @Test
+    void anUnmatchedEventIsDatedByMostClocksAndNotByItsWriters() {
+        var notify = Notify.newBuilder().addSubscriptions(Outbox.UNMATCHED).setWrittenMillis(60_000);
+
+        writeAt(3_660_000, putting("key", "text", Condition.ALWAYS).setNotify(notify));
+
+        assertThat(Outbox.beside(shard.table).events(Outbox.UNMATCHED, Stage.WAITING, 0))
+                .map(Event::getWrittenMillis)
+                .containsExactly(60_000L);
     }
 
     private Version putAt(long millis) {
