@@ -20,3 +20,5 @@ There is no second round while every other holder is silent. The first round sti
 ## Cost
 
 None.
+
+That fix was not enough. [Entry 1260](1260-a-download-waited-too-long-for-silent-holders.md) has the cause, and bounds the wait.

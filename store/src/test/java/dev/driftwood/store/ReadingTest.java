@@ -8,13 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Relay;
+import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.store.StoreRig.Node;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.Metadata;
 import dev.driftwood.store.object.Mutation;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.StoreException;
+import dev.driftwood.store.wire.FileReply;
+import dev.driftwood.store.wire.PullRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -160,6 +170,91 @@ class ReadingTest extends StoreScenario {
         assertReadFailsAfter(Duration.ofMillis(5900));
 
         assertThat(rig.log.queries()).isGreaterThan(lookUps);
+    }
+
+    /** The last of them has not been silent for long enough to be a suspect when the reader gives up on it. */
+    @Test
+    void aReadWhoseHoldersFallSilentTogetherFailsSoonAfterItsPatience() throws IOException {
+        putOnAllThree(CONTENT);
+        try (var toA = rig.putBehindRelay(a);
+                var toB = rig.putBehindRelay(b);
+                var toC = rig.putBehindRelay(c)) {
+            rig.setRoster(ids(a, b, c));
+            outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
+            ids(a, b, c).forEach(this::openBulkConnectionTo);
+            List.of(toA, toB, toC).forEach(Relay::cut);
+
+            assertReadGivesUpOnASilentShard();
+        }
+    }
+
+    /** Each wait makes the reader more patient with that holder, and no holder is ever a suspect. */
+    @Test
+    void soDoesOneWhoseHoldersAnswerNothingButPings() throws IOException {
+        putOnAllThree(CONTENT);
+        outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
+        var pull = Rpc.of("file.pull", Lane.BULK, PullRange.parser(), FileReply.parser());
+        try (var first = rig.addScripted("r1");
+                var second = rig.addScripted("r2");
+                var third = rig.addScripted("r3")) {
+            for (Transport holder : List.of(first, second, third)) {
+                holder.serve(pull, (_, caller) -> {
+                    caller.deadline().pause(StoreRig.PATIENCE);
+                    return FileReply.getDefaultInstance();
+                });
+            }
+            rig.setRoster(List.of(first.self(), second.self(), third.self()));
+
+            assertReadGivesUpOnASilentShard();
+        }
+    }
+
+    @Test
+    void holdersThatAreSlowerThanItsPatienceAreStillWaitedForWhileTheShardAnswers() throws IOException {
+        putOnAllThree(CONTENT);
+        try (var toA = rig.putBehindRelay(a);
+                var toB = rig.putBehindRelay(b);
+                var toC = rig.putBehindRelay(c)) {
+            rig.setRoster(ids(a, b, c));
+            outsider.store().read(NAME, 1, 0, ByteBuffer.allocate(1), deadline());
+            List.of(toA, toB, toC).forEach(Relay::cut);
+            Deadline outage = Deadline.after(Duration.ofSeconds(5));
+            outsider.groups().intercept((_, _, _) -> {
+                if (outage.hasPassed()) {
+                    List.of(toA, toB, toC).forEach(Relay::heal);
+                }
+            });
+            ByteBuffer into = ByteBuffer.allocate(MIB);
+
+            try (var reader = outsider.store().reader(NAME, 1)) {
+                reader.read(MIB, into, Deadline.after(Duration.ZERO), deadline());
+            }
+
+            assertThat(into.flip()).isEqualTo(ByteBuffer.wrap(CONTENT, MIB, MIB));
+        }
+    }
+
+    private void openBulkConnectionTo(NodeId holder) {
+        var unknown = Rpc.of("unknown", Lane.BULK, Empty.parser(), Empty.parser());
+        assertThatThrownBy(() -> outsider.transport().call(holder, unknown, Empty.getDefaultInstance(), deadline()))
+                .isInstanceOf(CallFailed.Refused.class);
+    }
+
+    /** The times are a download's: 7 s of patience, 30 s for slow holders, and 10 s that its client was promised. */
+    private void assertReadGivesUpOnASilentShard() {
+        outsider.groups().intercept((_, _, _) -> {
+            throw new NotApplied("it has no majority");
+        });
+        Deadline promised = Deadline.after(Duration.ofSeconds(10));
+        try (var reader = outsider.store().reader(NAME, 1)) {
+            assertThatThrownBy(() -> reader.read(
+                            MIB,
+                            ByteBuffer.allocate(MIB),
+                            Deadline.after(Duration.ofSeconds(7)),
+                            Deadline.after(Duration.ofSeconds(30))))
+                    .isInstanceOf(StoreException.Unavailable.class);
+        }
+        assertThat(promised.hasPassed()).as("it took over 10 s").isFalse();
     }
 
     private void assertReadFailsAfter(Duration patience) {

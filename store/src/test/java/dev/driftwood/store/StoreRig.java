@@ -13,6 +13,7 @@ import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.Relay;
 import dev.driftwood.cluster.transport.Secret;
 import dev.driftwood.cluster.transport.Transport;
 import dev.driftwood.store.object.ObjectName;
@@ -168,6 +169,15 @@ final class StoreRig implements AutoCloseable {
         var address = new Address("127.0.0.1", silent.getLast().getLocalPort());
         members.add(new Member(nextId(), Role.STORAGE, rack, address));
         return members.getLast().id();
+    }
+
+    /** From the next roster on, the node is reached through a link that can be cut. The test closes it. */
+    Relay putBehindRelay(Node node) throws IOException {
+        var relay = new Relay(node.transport().address());
+        members.replaceAll(member -> member.id().equals(node.id())
+                ? new Member(member.id(), member.role(), member.rack(), relay.address())
+                : member);
+        return relay;
     }
 
     /** The nodes hear of it with the next roster. */

@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 
 /** A link that can fail as a network does: its connections go silent for good, and neither end is told. */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final ByteArrayOutputStream overheard = new ByteArrayOutputStream();
@@ -23,7 +23,7 @@ final class Relay implements AutoCloseable {
     private volatile CompletableFuture<?> flowing = CompletableFuture.completedFuture(null);
     private final CountDownLatch diallerEnded = new CountDownLatch(1);
 
-    Relay(Address target) throws IOException {
+    public Relay(Address target) throws IOException {
         Thread.startVirtualThread(() -> accept(target));
     }
 
@@ -42,7 +42,7 @@ final class Relay implements AutoCloseable {
         diallerEnded.await();
     }
 
-    Address address() {
+    public Address address() {
         return new Address("127.0.0.1", listener.getLocalPort());
     }
 
@@ -56,12 +56,12 @@ final class Relay implements AutoCloseable {
         perBuffer = Duration.ofMillis(10);
     }
 
-    void cut() {
+    public void cut() {
         cut = true;
     }
 
     /** New connections work again. The old ones stay dead. */
-    synchronized void heal() {
+    public synchronized void heal() {
         generation++;
         cut = false;
     }

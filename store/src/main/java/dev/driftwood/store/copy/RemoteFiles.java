@@ -162,8 +162,12 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         return done;
     }
 
-    /** Fills {@code into} from within one chunk. Returns false, having added nothing, if no node gave the bytes. */
-    public boolean read(StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
+    /**
+     * Fills {@code into} from within one chunk. Returns false, having added nothing, if no node gave the bytes.
+     *
+     * @param giveUp as in {@link Puller#pull}. A shared fetch goes on, and can be joined again
+     */
+    public boolean read(StoredFile file, long offset, ByteBuffer into, Deadline giveUp, Deadline deadline) {
         int length = into.remaining();
         Chunk chunk = Chunk.at(file, offset);
         Optional<Copy> copy = copies.noteRead(file, offset, length);
@@ -173,10 +177,10 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
         }
         fillIfHot(file);
         boolean done = (copy.isEmpty() && !fetches.containsKey(chunk))
-                ? puller.pull(file, offset, length, Optional.empty(), deadline)
+                ? puller.pull(file, offset, length, Optional.empty(), giveUp, deadline)
                         .map(into::put)
                         .isPresent()
-                : readShared(chunk, offset, into, deadline);
+                : readShared(chunk, offset, into, giveUp);
         fromPeer.increment(done ? length : 0);
         return done;
     }
@@ -262,7 +266,7 @@ public final class RemoteFiles implements FileService.CachedCopies, AutoCloseabl
                                     copy -> upstreamOf(copy, chunk).getHolder())
                             .filter(holder -> !holder.isEmpty())
                             .map(NodeId::parse);
-                    return puller.pull(chunk.file(), chunk.start(), chunk.length(), advised, deadline);
+                    return puller.pull(chunk.file(), chunk.start(), chunk.length(), advised, deadline, deadline);
                 });
     }
 

@@ -92,9 +92,9 @@ public final class Puller {
     public Optional<ByteBuffer> pullInBackground(
             StoredFile file, long offset, int length, Collection<NodeId> formerHolders, Deadline deadline) {
         PullRange range = range(file, offset, length).setIsBackground(true).build();
-        return pull(range, Optional.empty(), deadline)
+        return pull(range, Optional.empty(), deadline, deadline)
                 .or(() -> formerHolders.stream()
-                        .flatMap(node -> askHolder(node, range, deadline).bytes().stream())
+                        .flatMap(node -> askHolder(node, range, deadline, deadline).bytes().stream())
                         .findFirst());
     }
 
@@ -102,15 +102,19 @@ public final class Puller {
      * Asks each holder in turn. Empty if none gave the bytes.
      *
      * @param advised comes first among the holders that seem to be well and are equally near
+     * @param giveUp after it, only a reply that is queued on the way here is still waited for
      */
     public Optional<ByteBuffer> pull(
-            StoredFile file, long offset, int length, Optional<NodeId> advised, Deadline deadline) {
-        return pull(range(file, offset, length).build(), advised, deadline);
+            StoredFile file, long offset, int length, Optional<NodeId> advised, Deadline giveUp, Deadline deadline) {
+        return pull(range(file, offset, length).build(), advised, giveUp, deadline);
     }
 
-    private Optional<ByteBuffer> pull(PullRange range, Optional<NodeId> advised, Deadline deadline) {
+    private Optional<ByteBuffer> pull(PullRange range, Optional<NodeId> advised, Deadline giveUp, Deadline deadline) {
         for (Source source : sources(range.getFile(), advised)) {
-            Answer answer = askHolder(source.node(), range, deadline);
+            if (giveUp.hasPassed()) {
+                break;
+            }
+            Answer answer = askHolder(source.node(), range, giveUp, deadline);
             if (answer.bytes().isPresent()) {
                 return answer.bytes();
             } else if (answer.status() == Status.NO_SOUND_COPY || answer.status() == Status.ABSENT) {
@@ -178,12 +182,12 @@ public final class Puller {
                 : ask(node, range, PATIENCE_WITH_A_COPY, deadline).bytes();
     }
 
-    private Answer askHolder(NodeId holder, PullRange range, Deadline deadline) {
+    private Answer askHolder(NodeId holder, PullRange range, Deadline giveUp, Deadline deadline) {
         // A silent holder's delays are only the waits that it has cost already.
         Duration usual = liveness.isSuspect(holder) ? Duration.ZERO : delayOf(holder);
         long patience = Math.max(LEAST_PATIENCE.toNanos(), usual.toNanos() * PATIENCE_IN_USUAL_DELAYS);
         long start = System.nanoTime();
-        Answer answer = ask(holder, range, Duration.ofNanos(patience), deadline);
+        Answer answer = ask(holder, range, giveUp.atMost(Duration.ofNanos(patience)).remaining(), deadline);
         // Quick to rise and slow to fall.
         long took = System.nanoTime() - start;
         delays.put(holder, Duration.ofNanos(Math.max(took, (delayOf(holder).toNanos() * 3 + took) / 4)));

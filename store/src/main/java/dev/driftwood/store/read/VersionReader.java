@@ -29,6 +29,9 @@ final class VersionReader implements ObjectReader {
 
     private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
 
+    /** Slow holders get this long before their shard is asked, even if the client has used the reader's patience up. */
+    private static final Duration SHORTEST_WAIT_FOR_HOLDERS = Duration.ofSeconds(5);
+
     /** A reader that waits for this node's disk looks this often whether it has stalled. */
     private static final Duration LOOK_AT_THE_DISK = Duration.ofSeconds(1);
 
@@ -94,16 +97,19 @@ final class VersionReader implements ObjectReader {
     private void readFile(
             StoredFile file, long offset, ByteBuffer into, long expectedEnd, Deadline patience, Deadline deadline) {
         int length = into.remaining();
-        for (boolean mayYield = true;
-                !readLocally(file, offset, into, expectedEnd, mayYield, deadline);
-                mayYield = false) {
+        if (readLocally(file, offset, into, expectedEnd, true, deadline)) {
+            return;
+        }
+        // Only the shard can tell slow holders from lost ones, so it is asked by then, whatever each of them costs.
+        Deadline giveUp = deadline.atMost(atLeast(SHORTEST_WAIT_FOR_HOLDERS, patience));
+        do {
             // A holder that turns to others for one damaged chunk will probably have the next.
             if (!node.shards().isHere(key) || node.disks().isOutpacedHere(key)) {
                 long wholeChunksEnd =
                         expectedEnd >= file.getSize() ? expectedEnd : expectedEnd - expectedEnd % STEP_BYTES;
                 node.remote().readAhead(file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
             }
-            if (node.remote().read(file, offset, into, deadline) || readBlockByBlock(file, offset, into, deadline)) {
+            if (node.remote().read(file, offset, into, giveUp, deadline) || readBlockByBlock(file, offset, into, giveUp, deadline)) {
                 return;
             }
             if (!deadline.pause(node.disks().isAnyStalled(key) ? STALLED_RETRY_PAUSE : RETRY_PAUSE)) {
@@ -111,11 +117,12 @@ final class VersionReader implements ObjectReader {
             }
             // Throws if the copies are missing because the version has been collected.
             layout = node.versions().freshLayout(pin, 0, forLookUp(patience, deadline));
-        }
+            giveUp = giveUp.hasPassed() ? deadline : giveUp;
+        } while (!readLocally(file, offset, into, expectedEnd, false, deadline));
     }
 
     /** Copies that are all damaged within one chunk, but in different blocks, still make a whole. */
-    private boolean readBlockByBlock(StoredFile file, long offset, ByteBuffer into, Deadline deadline) {
+    private boolean readBlockByBlock(StoredFile file, long offset, ByteBuffer into, Deadline giveUp, Deadline deadline) {
         int length = into.remaining();
         if (offset % BLOCK_BYTES + length <= BLOCK_BYTES
                 || node.disks().isAnyStalled(key)
@@ -126,10 +133,10 @@ final class VersionReader implements ObjectReader {
             long at = offset + done;
             int size = (int) Math.min(length - done, BLOCK_BYTES - at % BLOCK_BYTES);
             ByteBuffer block = into.slice(into.position() + done, size);
-            if (deadline.hasPassed()
+            if (giveUp.hasPassed()
                     || (!readLocally(file, at, block, 0, true, deadline)
                             && node.puller()
-                                    .pull(file, at, size, Optional.empty(), deadline)
+                                    .pull(file, at, size, Optional.empty(), giveUp, deadline)
                                     .map(block::put)
                                     .isEmpty())) {
                 return false;
@@ -141,7 +148,11 @@ final class VersionReader implements ObjectReader {
     }
 
     private static Deadline forLookUp(Deadline patience, Deadline deadline) {
-        return deadline.atMost(Collections.max(List.of(patience.remaining(), SHORTEST_LOOK_UP)));
+        return deadline.atMost(atLeast(SHORTEST_LOOK_UP, patience));
+    }
+
+    private static Duration atLeast(Duration least, Deadline patience) {
+        return Collections.max(List.of(patience.remaining(), least));
     }
 
     /** Returns whether the read succeeded. If it may yield, it leaves the read to a holder with a far quicker disk. */
