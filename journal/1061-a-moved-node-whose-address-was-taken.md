@@ -27,3 +27,5 @@ One of two nodes must still dial the other before it can be followed. In a test 
 ## What was tried against it
 
 Another tester restarted three real nodes at one another's addresses, once. They served, and had every saved object.
+
+The newcomer's case was fixed in [entry 1261](1261-a-witness-was-called-at-a-newcomer.md).

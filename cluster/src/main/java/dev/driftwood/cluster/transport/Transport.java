@@ -144,15 +144,16 @@ public final class Transport implements AutoCloseable {
                 .message();
     }
 
-    /** The same, but it also follows a member whose address another node has taken. */
-    public <Q extends MessageLite, R extends MessageLite> R callMemberAt(
-            Address listed, Rpc<Q, R> rpc, Q request, Deadline deadline) throws CallFailed {
+    /**
+     * Where to call a member by address: where it is listed, unless another node has answered there and the member has dialled
+     * from elsewhere. The listed address comes first, so a second copy of a member takes no calls from one that answers. Never blocks.
+     */
+    public Address locate(NodeId member, Address listed) {
         boolean isTaken = Optional.ofNullable(peers.get(new Route(listed, null)))
                 .flatMap(Peer::lastAnswerer)
-                .filter(node -> !isListedAt(node, listed))
+                .filter(answerer -> !answerer.equals(member))
                 .isPresent();
-        Route route = isTaken ? routeToMemberAt(listed) : routeTo(listed);
-        return callAlong(route, rpc, Parcel.of(request), deadline, deadline).message();
+        return isTaken && isListedAt(member, listed) ? routeTo(member).map(Route::address).orElse(listed) : listed;
     }
 
     /** Whether the node's last connection broke, failed to open or went silent, and nothing has come from it since. */

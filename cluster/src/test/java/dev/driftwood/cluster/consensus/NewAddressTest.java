@@ -33,9 +33,6 @@ class NewAddressTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A moved node is missed if a newcomer has joined at its old address",
-            with = "the moved node and the other serve")
     void aMajorityThatNeedsAMovedNodeServesThoughTheMapListsANewcomerAtItsOldAddress() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

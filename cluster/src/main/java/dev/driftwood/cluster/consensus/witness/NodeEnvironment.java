@@ -155,6 +155,11 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
     }
 
     @Override
+    public Address locate(NodeId member, Address listed) {
+        return transport.locate(member, listed);
+    }
+
+    @Override
     public void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply) {
         call(to, TESTIFY, request, timeout, onReply);
     }
@@ -252,7 +257,7 @@ final class NodeEnvironment implements WitnessEnvironment, AutoCloseable {
             Address to, Rpc<Q, R> rpc, Q request, Duration timeout, Consumer<Optional<R>> onReply) {
         Thread.startVirtualThread(() -> {
             try {
-                R reply = transport.callMemberAt(to, rpc, request, Deadline.after(timeout));
+                R reply = transport.call(to, rpc, request, Deadline.after(timeout));
                 callBack(() -> onReply.accept(Optional.of(reply)));
             } catch (CallFailed _) {
                 callBack(() -> onReply.accept(Optional.empty()));

@@ -142,7 +142,7 @@ final class RollbackCheck {
                 .build();
         var inquiry = new Inquiry(quorums, map, asked.size(), onVerdict);
         asked.forEach(
-                (called, address) -> node.recall(address, request, CALL_TIMEOUT, reply -> inquiry.take(called, reply)));
+                (called, address) -> node.recall(node.locate(called, address), request, CALL_TIMEOUT, reply -> inquiry.take(called, reply)));
         if (asked.isEmpty()) {
             inquiry.conclude();
         }

@@ -85,7 +85,7 @@ final class RoundSender {
         boolean needsRelay = !round.configuration()
                 .isWriteQuorum(witness -> link(witness).direct.isIdleAndSound(), goneForGood);
         Optional<Address> relay =
-                needsRelay ? peers.lastHeardFrom().flatMap(node.map()::member).map(Member::address) : Optional.empty();
+                needsRelay ? peers.lastHeardFrom().flatMap(node.map()::member).map(peer -> node.locate(peer.id(), peer.address())) : Optional.empty();
         boolean hasCalled = false;
         for (var each : round.configuration().audience(node.map()).entrySet()) {
             NodeId witness = each.getKey();
@@ -93,14 +93,15 @@ final class RoundSender {
             if (!round.primaries().contains(witness) && !round.isForAll() && !link.isDueAsStandby(now)) {
                 continue;
             }
+            Address address = node.locate(witness, each.getValue());
             Testify.Builder request = Testify.newBuilder().setTestimony(round.testimony());
             boolean isWorking = link.direct.isWorking(now);
             if (link.direct.begin(number, now)) {
-                call(witness, link.direct, each.getValue(), request.build());
+                call(witness, link.direct, address, request.build());
                 hasCalled = true;
             }
             if (!isWorking && relay.isPresent() && link.relayed.begin(number, now)) {
-                request.setPassTo(each.getValue().toString());
+                request.setPassTo(address.toString());
                 call(witness, link.relayed, relay.get(), request.build());
             }
         }

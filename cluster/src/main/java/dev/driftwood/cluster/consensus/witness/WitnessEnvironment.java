@@ -42,6 +42,11 @@ public interface WitnessEnvironment {
 
     void schedule(Duration delay, Runnable task);
 
+    /** Where to call a member, which may have moved since it was listed. Anybody may answer there. Never blocks. */
+    default Address locate(NodeId member, Address listed) {
+        return listed;
+    }
+
     /** The reply is empty if the call failed or timed out. */
     void testify(Address to, Testify request, Duration timeout, Consumer<Optional<Witnessed>> onReply);
 

@@ -1,0 +1,21 @@
+# Calls to a moved witness reached the newcomer at its old address
+
+## How it showed
+
+It was left open in [entry 1061](1061-a-moved-node-whose-address-was-taken.md), where a tester had shown it on real nodes.
+
+## Cause
+
+A call to a witness knew only an address. Once the map listed two members there, whoever answered was listed there, so the other was not looked for.
+
+## Fix
+
+The caller now names the member. If another has answered at its listed address, and it has dialled from elsewhere, it is called there. An answer still counts only for the member that gave it.
+
+## Test
+
+The third test of `NewAddressTest` was expected to fail, and now passes.
+
+## Cost
+
+A peer that relays a round passes it to the address that the sender gives. It follows a moved witness by itself only if that address is silent.
