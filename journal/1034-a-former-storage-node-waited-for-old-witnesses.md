@@ -24,3 +24,5 @@ Such a node joins once more, as a new member, even if its witnesses are all ther
 ## What was tried against it
 
 On real nodes under load, a tester made a storage node a compute node, rebooted it, made it store again, and then drained it as a compute node. The cluster settled each time, and every saved object was read.
+
+The kill was fixed in [entry 1262](1262-a-kill-hid-that-a-node-had-been-a-compute-node.md).

@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
+import java.nio.file.Files;
+import dev.driftwood.cluster.identity.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
@@ -36,9 +38,6 @@ class ChangedRolesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A compute node that is killed just as it stores again can wait for ever",
-            with = "a new member")
     void evenIfItIsKilledJustAfterItHasSavedTheMap(@TempDir Path folder) throws Exception {
         try (var cluster = new TestCluster(folder, 4)) {
             Node node = computeNodeWhoseWitnessesAreGone(cluster);

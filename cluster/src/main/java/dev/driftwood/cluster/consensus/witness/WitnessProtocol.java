@@ -101,10 +101,8 @@ public final class WitnessProtocol {
 
     /** Has the disk checked and then vouched for, given how far each replica on it had got. */
     public void startAfterRestart(List<Progress> found) {
-        if (!needsWitnesses()
-                && !reporter.witnesses().isEmpty()
-                && node.replicas().isEmpty()) {
-            retireOnceItStores();
+        if (haveWitnessesLapsed()) {
+            startAfterLapse();
             return;
         }
         Optional<Testimony> lastRound = boot.lastRound(foundLedger);
@@ -117,6 +115,16 @@ public final class WitnessProtocol {
         } else {
             reporter.beginGeneration(() -> node.schedule(Duration.ZERO, () -> run(checkOf(found))));
         }
+    }
+
+    /** Whether it holds nothing, and names witnesses that as a compute node it does not keep up. */
+    boolean haveWitnessesLapsed() {
+        return !needsWitnesses() && !reporter.witnesses().isEmpty() && node.replicas().isEmpty();
+    }
+
+    /** For a disk whose witnesses {@linkplain #haveWitnessesLapsed have lapsed}, whatever its map says by now. */
+    void startAfterLapse() {
+        node.schedule(Duration.ZERO, this::retireOnceItStores);
     }
 
     /** Whether the whole disk is known not to be an old copy. */

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus.witness;
 
+import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
@@ -62,13 +63,18 @@ public final class Witnesses implements AutoCloseable {
         node.serve(protocol.service());
         new WitnessAdmin(transport).serve(this);
         // Replicas may have moved away from the witnesses.
-        maps.onChange(_ -> reportSoon());
+        maps.onChange(_ -> {
+reportSoon();
+watch.wake();
+});
     }
 
     /** Has the disk checked and then vouched for, in the background, given what was found on it. */
     public void start(List<Progress> found) {
         if (identity.isNew()) {
             protocol.startWithNewDisk();
+        } else if (Files.exists(lapseMark()) && node.replicas().isEmpty()) {
+            protocol.startAfterLapse();
         } else {
             protocol.startAfterRestart(found);
         }
@@ -195,6 +201,7 @@ public final class Witnesses implements AutoCloseable {
 
     /** The override file counts once, so that it is not in later copies of the disk. */
     private void attendToWait() throws IOException {
+        noteLapse();
         boolean isVouchedFor = isCleared() && isVouchedFor();
         if (isVouchedFor && !wasVouchedFor) {
             // An override that was not needed must not apply to a later restart.
@@ -215,6 +222,19 @@ public final class Witnesses implements AutoCloseable {
                     overrideFile());
             nextWarning = Deadline.after(WARNING_INTERVAL);
         }
+    }
+
+    /** The map cannot show that this was a compute node, since the one that has it store again may be saved before it retires. */
+    private void noteLapse() throws IOException {
+        if (protocol.haveWitnessesLapsed() && !Files.exists(lapseMark())) {
+            SealedFile.replaceWhole(lapseMark(), new byte[0]);
+        } else if (needsWitnesses() && isVouchedFor() && Files.exists(lapseMark())) {
+            Files.delete(lapseMark());
+        }
+    }
+
+    private Path lapseMark() {
+        return identity.stateDir().resolve("witnesses-lapsed");
     }
 
     private Path overrideFile() {
