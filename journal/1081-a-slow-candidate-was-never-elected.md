@@ -33,3 +33,5 @@ A slow disk now wins some elections that it used to lose, and is then replaced a
 A tester ran the first case again, once. Every promise held, and the longest wait was 26.6 s. That proves little, since five runs before the fix did not repeat it either.
 Both tests time out at their last step without the fix, and without each change that they are named for above. With sound disks, three real nodes took writes again within 0.9 s of a kill, both before and after.
 By reading, a vote must pass the same checks as before, and they are only tried for longer.
+
+The sound node that needs a slow vote was fixed in [entry 1263](1263-a-sound-candidate-never-waited-for-a-slow-vote.md).

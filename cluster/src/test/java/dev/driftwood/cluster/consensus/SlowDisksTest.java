@@ -1,5 +1,7 @@
 package dev.driftwood.cluster.consensus;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,7 @@ class SlowDisksTest {
     private static final Duration SLOW_SYNC = Duration.ofSeconds(1);
     private static final Duration SLOW_VOTE = Duration.ofMillis(1500);
     private static final Duration OVER_HALF_A_LEASE = Duration.ofMillis(2700);
+    private static final Duration NEARLY_A_LEASE = Duration.ofMillis(3200);
     private static final Duration LONGER_THAN_A_CALL = Duration.ofSeconds(4);
 
     private static final Rpc<Request, Reply> PROPOSE =
@@ -238,6 +241,32 @@ class SlowDisksTest {
         }
     }
 
+    /** The slow disk must be elected to pass its entries on. Outcomes are due in 30 s, and can need three commits. */
+    @Test
+    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "a write within 10 s")
+    void aShardWhoseSlowDiskHasTheLongestLogServesSoonAfterItsLeaderStalls() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            Node slow = cluster.node(1);
+            Node sound = cluster.node(2);
+            refuseLogsAndVotes(sound, first);
+            refuseLogsAndVotes(first, sound);
+            first.save("the sound disk lacks this");
+            Runnable sync = () -> Deadline.after(NEARLY_A_LEASE).pause(NEARLY_A_LEASE);
+            SlowSyncs.beforeLedger(slow.groups().witnesses(), sync);
+            SlowSyncs.afterVote(slow.replica().orElseThrow(), sync);
+            cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
+
+            refuseLogsAndVotes(slow, first);
+            refuseLogsAndVotes(first, slow, sound);
+
+            assertThat(catchThrowable(() -> sound.append("next", Duration.ofSeconds(10))))
+                    .as("the failure of a write within 10 s")
+                    .isNull();
+        }
+    }
+
     /** A node stands and votes only while it has a lease, and each of these has run out before it is granted. */
     @Test
     @ExpectedToFail(issue = "A shard that needs a very slow disk can elect nobody", with = "it may stand or vote")
@@ -261,6 +290,15 @@ class SlowDisksTest {
 
     @Test
     void aCandidateThatLearnsLateThatItNeedsASlowDiskWaitsForItsVote() throws Exception {
+        electASoundDiskWhileTheThirdHolderRefuses(Node::stop);
+    }
+
+    @Test
+    void soDoesOneWhoseThirdHolderSeemsWellAndNeverVotes() throws Exception {
+        electASoundDiskWhileTheThirdHolderRefuses(_ -> {});
+    }
+
+    private void electASoundDiskWhileTheThirdHolderRefuses(Consumer<Node> fateOfTheThird) throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node first = cluster.node(0);
@@ -289,7 +327,7 @@ class SlowDisksTest {
             });
             cluster.runUntil(() -> wasAsked.get() || sound.leads());
 
-            first.stop();
+            fateOfTheThird.accept(first);
 
             cluster.runUntil(sound::leads);
         }

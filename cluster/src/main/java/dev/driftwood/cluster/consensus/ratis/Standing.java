@@ -134,12 +134,16 @@ final class Standing {
 
     /** See {@link Candidacy#guard}. */
     boolean guardElection() {
-        return Candidacy.guard(division, new Configurations(division, state), this::patienceForVotes);
+        Deadline toWinQuickly = Deadline.after(ElectionTimeout.WITHOUT_A_SLOW_DISKS_VOTE);
+        return Candidacy.guard(division, new Configurations(division, state), () -> patienceForVotes(toWinQuickly));
     }
 
-    /** A candidate needs its own vote, however quick the others seem. */
-    private Optional<TimeDuration> patienceForVotes() {
-        return hasSlowDisk() || needsSlowDisk()
+    /** A candidate needs its own vote, however quick the others seem. And one that seems quick may never give its vote. */
+    private Optional<TimeDuration> patienceForVotes(Deadline toWinQuickly) {
+        boolean fallsBackOnSlowDisk = toWinQuickly.hasPassed()
+                && state.context().roster().voters().stream()
+                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter) && !host.liveness().isSuspect(voter));
+        return hasSlowDisk() || needsSlowDisk() || fallsBackOnSlowDisk
                 ? Optional.of(ElectionTimeout.time(ElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
                 : Optional.of(ElectionTimeout.WHEN_SLOW)
                         .filter(_ -> host.isCold().getAsBoolean());
