@@ -158,10 +158,10 @@ public final class Membership implements AutoCloseable {
 
     /**
      * Whether any shard may lack a majority. A node hears from only a few of the others, so it asks the map's leader, which calls
-     * them all. If that does not answer, any shard may.
+     * them all. If that does not answer, has not called them all yet, or has found a group without a leader, any shard may.
      */
     public boolean mayAnyShardBeDown() {
-        return lastRollCall().map(this::leavesAShardInDoubt).orElse(true);
+        return lastRollCall().filter(Absentees::getConclusive).map(this::leavesAShardInDoubt).orElse(true);
     }
 
     private boolean leavesAShardInDoubt(Absentees found) {
