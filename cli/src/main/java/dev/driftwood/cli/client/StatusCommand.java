@@ -80,7 +80,7 @@ public final class StatusCommand implements Runnable {
                 + waiting.stream().map(ClusterStatus.Node::name).collect(Collectors.joining(",")));
     }
 
-    private static String summary(ClusterStatus status) {
+    static String summary(ClusterStatus status) {
         if (status.shards() == 0) {
             return "This node has not joined a cluster yet. Its log says what it is waiting for.";
         }
@@ -95,6 +95,10 @@ public final class StatusCommand implements Runnable {
                                         || node.state().equals("draining")));
         if (isStuck) {
             shards += " A compute or draining node still has replicas. If they stay, add a storage node.";
+        } else if (!status.settled() && status.degraded() == 0 && status.moving() == 0) {
+            shards += status.nodes().stream().anyMatch(node -> !node.waitingFor().isEmpty())
+                    ? " A node waits for its witnesses."
+                    : " Not every group is known to have a leader yet, or a move or split is about to begin.";
         }
         return "%d shards. %s The map is on %s."
                 .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));
