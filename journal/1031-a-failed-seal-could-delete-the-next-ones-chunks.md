@@ -15,6 +15,7 @@ They are deleted under the lock.
 ## Test
 
 `ShelfTest` takes the lock just as a failed seal lets go of it, 200 times. Without the fix it found the chunks still there.
+A later test forces that moment, by looking from within the release of the lock.
 
 ## Cost
 

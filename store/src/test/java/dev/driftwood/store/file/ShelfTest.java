@@ -1,5 +1,7 @@
 package dev.driftwood.store.file;
 
+import java.lang.reflect.Field;
+import java.util.Collections;
 import static dev.driftwood.store.file.FileFormat.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -253,6 +255,28 @@ class ShelfTest {
             assertThat(seal.get()).isInstanceOf(IOException.class);
             assertThat(areThere).as("its chunks are still there").isFalse();
         }
+    }
+
+    @Test
+    void theyAreGoneAtTheVeryMomentThatItLetsGoOfItsLock() throws Exception {
+        StoredFile file = store(content(BLOCK_BYTES));
+        shelf.delete(TICKET);
+        shelf.receive(TICKET, 0, ByteBuffer.wrap(content(BLOCK_BYTES)));
+        var wereThere = new ArrayList<Boolean>();
+        var watched = new ReentrantLock() {
+            @Override
+            public void unlock() {
+                super.unlock();
+                wereThere.add(shelf.isArriving(TICKET, Duration.ofDays(1)));
+            }
+        };
+        Field locks = Shelf.class.getDeclaredField("sealLocks");
+        locks.setAccessible(true);
+        locks.set(shelf, Collections.nCopies(((List<?>) locks.get(shelf)).size(), watched));
+
+        assertThatThrownBy(() -> shelf.seal(file)).isInstanceOf(IOException.class);
+
+        assertThat(wereThere).containsExactly(false);
     }
 
     private byte[] content(int size) {
