@@ -96,9 +96,10 @@ public final class StatusCommand implements Runnable {
         if (isStuck) {
             shards += " A compute or draining node still has replicas. If they stay, add a storage node.";
         } else if (!status.settled() && status.degraded() == 0 && status.moving() == 0) {
-            shards += status.nodes().stream().anyMatch(node -> !node.waitingFor().isEmpty())
-                    ? " A node waits for its witnesses."
-                    : " Not every group is known to have a leader yet, or a move or split is about to begin.";
+            shards +=
+                    status.nodes().stream().anyMatch(node -> !node.waitingFor().isEmpty())
+                            ? " A node waits for its witnesses."
+                            : " Not every group is known to have a leader yet, or a move or split is about to begin.";
         }
         return "%d shards. %s The map is on %s."
                 .formatted(status.shards(), shards, String.join(", ", status.mapGroup()));

@@ -10,8 +10,12 @@ class StatusSummaryTest {
     @Test
     void itSaysWhatElseUnsettlesAClusterInWhichNothingIsMissingOrMoving() {
         assertThat(summaryOf("storage", List.of())).contains("Not settled", "leader", "move or split");
-        assertThat(summaryOf("storage", List.of("s1"))).contains("waits for its witnesses").doesNotContain("split");
-        assertThat(summaryOf("compute", List.of())).contains("add a storage node").doesNotContain("split");
+        assertThat(summaryOf("storage", List.of("s1")))
+                .contains("waits for its witnesses")
+                .doesNotContain("split");
+        assertThat(summaryOf("compute", List.of()))
+                .contains("add a storage node")
+                .doesNotContain("split");
     }
 
     private static String summaryOf(String role, List<String> waitingFor) {

@@ -161,7 +161,10 @@ public final class Membership implements AutoCloseable {
      * them all. If that does not answer, has not called them all yet, or has found a group without a leader, any shard may.
      */
     public boolean mayAnyShardBeDown() {
-        return lastRollCall().filter(Absentees::getConclusive).map(this::leavesAShardInDoubt).orElse(true);
+        return lastRollCall()
+                .filter(Absentees::getConclusive)
+                .map(this::leavesAShardInDoubt)
+                .orElse(true);
     }
 
     private boolean leavesAShardInDoubt(Absentees found) {

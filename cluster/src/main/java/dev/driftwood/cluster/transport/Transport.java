@@ -153,7 +153,9 @@ public final class Transport implements AutoCloseable {
                 .flatMap(Peer::lastAnswerer)
                 .filter(answerer -> !answerer.equals(member))
                 .isPresent();
-        return isTaken && isListedAt(member, listed) ? routeTo(member).map(Route::address).orElse(listed) : listed;
+        return isTaken && isListedAt(member, listed)
+                ? routeTo(member).map(Route::address).orElse(listed)
+                : listed;
     }
 
     /** Whether the node's last connection broke, failed to open or went silent, and nothing has come from it since. */

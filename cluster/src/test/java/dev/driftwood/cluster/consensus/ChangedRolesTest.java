@@ -1,13 +1,10 @@
 package dev.driftwood.cluster.consensus;
 
-import java.nio.file.Files;
-import dev.driftwood.cluster.identity.Identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Role;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

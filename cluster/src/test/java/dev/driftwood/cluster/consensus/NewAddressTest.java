@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.transport.Address;
-import dev.driftwood.testing.ExpectedToFail;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -1,9 +1,8 @@
 package dev.driftwood.cluster.consensus;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.MessageLite;
 import dev.driftwood.cluster.Deadline;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -243,7 +243,9 @@ class SlowDisksTest {
 
     /** The slow disk must be elected to pass its entries on. Outcomes are due in 30 s, and can need three commits. */
     @Test
-    @ExpectedToFail(issue = "Two slow disks under heavy writes can delay outcomes past 30 s", with = "a write within 10 s")
+    @ExpectedToFail(
+            issue = "Two slow disks under heavy writes can delay outcomes past 30 s",
+            with = "a write within 10 s")
     void aShardWhoseSlowDiskHasTheLongestLogServesSoonAfterItsLeaderStalls() throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();

@@ -36,7 +36,9 @@ class OutageReportTest {
         var network = new Transport.Settings(anyPort, anyPort, new Secret("the cluster's own secret"), 1 << 24);
         var meters = new SimpleMeterRegistry();
         var groups = (Groups) Proxy.newProxyInstance(
-                Groups.class.getClassLoader(), new Class<?>[] {Groups.class}, (_, method, _) -> switch (method.getName()) {
+                Groups.class.getClassLoader(),
+                new Class<?>[] {Groups.class},
+                (_, method, _) -> switch (method.getName()) {
                     case "query" -> ByteString.EMPTY;
                     case "leader" -> Optional.of(identity.id());
                     default -> null;
@@ -46,7 +48,9 @@ class OutageReportTest {
         try (var transport = new Transport(identity.id(), network, maps, meters);
                 var membership = new Membership(settings, identity, transport, maps, groups, meters)) {
             maps.offer(FirstMap.of(1, List.of(new Member(identity.id(), Role.STORAGE, "r0", transport.address())), 1));
-            transport.serve(Steward.ABSENTEES, (_, _) -> Absentees.newBuilder().setConclusive(isConclusive).build());
+            transport.serve(
+                    Steward.ABSENTEES,
+                    (_, _) -> Absentees.newBuilder().setConclusive(isConclusive).build());
 
             assertThat(membership.mayAnyShardBeDown()).isEqualTo(!isConclusive);
         }

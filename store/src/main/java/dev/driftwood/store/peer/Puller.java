@@ -187,7 +187,8 @@ public final class Puller {
         Duration usual = liveness.isSuspect(holder) ? Duration.ZERO : delayOf(holder);
         long patience = Math.max(LEAST_PATIENCE.toNanos(), usual.toNanos() * PATIENCE_IN_USUAL_DELAYS);
         long start = System.nanoTime();
-        Answer answer = ask(holder, range, giveUp.atMost(Duration.ofNanos(patience)).remaining(), deadline);
+        Answer answer =
+                ask(holder, range, giveUp.atMost(Duration.ofNanos(patience)).remaining(), deadline);
         // Quick to rise and slow to fall.
         long took = System.nanoTime() - start;
         delays.put(holder, Duration.ofNanos(Math.max(took, (delayOf(holder).toNanos() * 3 + took) / 4)));

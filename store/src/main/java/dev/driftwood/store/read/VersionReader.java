@@ -109,7 +109,8 @@ final class VersionReader implements ObjectReader {
                         expectedEnd >= file.getSize() ? expectedEnd : expectedEnd - expectedEnd % STEP_BYTES;
                 node.remote().readAhead(file, offset + length, Math.min(wholeChunksEnd, offset + MAX_AHEAD_BYTES));
             }
-            if (node.remote().read(file, offset, into, giveUp, deadline) || readBlockByBlock(file, offset, into, giveUp, deadline)) {
+            if (node.remote().read(file, offset, into, giveUp, deadline)
+                    || readBlockByBlock(file, offset, into, giveUp, deadline)) {
                 return;
             }
             if (!deadline.pause(node.disks().isAnyStalled(key) ? STALLED_RETRY_PAUSE : RETRY_PAUSE)) {
@@ -122,7 +123,8 @@ final class VersionReader implements ObjectReader {
     }
 
     /** Copies that are all damaged within one chunk, but in different blocks, still make a whole. */
-    private boolean readBlockByBlock(StoredFile file, long offset, ByteBuffer into, Deadline giveUp, Deadline deadline) {
+    private boolean readBlockByBlock(
+            StoredFile file, long offset, ByteBuffer into, Deadline giveUp, Deadline deadline) {
         int length = into.remaining();
         if (offset % BLOCK_BYTES + length <= BLOCK_BYTES
                 || node.disks().isAnyStalled(key)

@@ -142,7 +142,8 @@ final class Standing {
     private Optional<TimeDuration> patienceForVotes(Deadline toWinQuickly) {
         boolean fallsBackOnSlowDisk = toWinQuickly.hasPassed()
                 && state.context().roster().voters().stream()
-                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter) && !host.liveness().isSuspect(voter));
+                        .anyMatch(voter -> host.liveness().hasSlowDisk(voter)
+                                && !host.liveness().isSuspect(voter));
         return hasSlowDisk() || needsSlowDisk() || fallsBackOnSlowDisk
                 ? Optional.of(ElectionTimeout.time(ElectionTimeout.FOR_A_SLOW_DISKS_VOTE))
                 : Optional.of(ElectionTimeout.WHEN_SLOW)

@@ -141,8 +141,8 @@ final class RollbackCheck {
                 .setGeneration(showsGeneration ? generation : 0)
                 .build();
         var inquiry = new Inquiry(quorums, map, asked.size(), onVerdict);
-        asked.forEach(
-                (called, address) -> node.recall(node.locate(called, address), request, CALL_TIMEOUT, reply -> inquiry.take(called, reply)));
+        asked.forEach((called, address) ->
+                node.recall(node.locate(called, address), request, CALL_TIMEOUT, reply -> inquiry.take(called, reply)));
         if (asked.isEmpty()) {
             inquiry.conclude();
         }

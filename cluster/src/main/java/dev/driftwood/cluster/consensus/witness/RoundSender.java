@@ -4,7 +4,6 @@ import dev.driftwood.cluster.consensus.wire.Testify;
 import dev.driftwood.cluster.consensus.wire.Testimony;
 import dev.driftwood.cluster.consensus.wire.Witnessed;
 import dev.driftwood.cluster.identity.NodeId;
-import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.Address;
 import java.time.Duration;
 import java.util.Comparator;
@@ -84,8 +83,9 @@ final class RoundSender {
         long number = round.testimony().getRound();
         boolean needsRelay = !round.configuration()
                 .isWriteQuorum(witness -> link(witness).direct.isIdleAndSound(), goneForGood);
-        Optional<Address> relay =
-                needsRelay ? peers.lastHeardFrom().flatMap(node.map()::member).map(peer -> node.locate(peer.id(), peer.address())) : Optional.empty();
+        Optional<Address> relay = needsRelay
+                ? peers.lastHeardFrom().flatMap(node.map()::member).map(peer -> node.locate(peer.id(), peer.address()))
+                : Optional.empty();
         boolean hasCalled = false;
         for (var each : round.configuration().audience(node.map()).entrySet()) {
             NodeId witness = each.getKey();

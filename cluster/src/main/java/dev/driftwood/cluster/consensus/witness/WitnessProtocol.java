@@ -119,7 +119,9 @@ public final class WitnessProtocol {
 
     /** Whether it holds nothing, and names witnesses that as a compute node it does not keep up. */
     boolean haveWitnessesLapsed() {
-        return !needsWitnesses() && !reporter.witnesses().isEmpty() && node.replicas().isEmpty();
+        return !needsWitnesses()
+                && !reporter.witnesses().isEmpty()
+                && node.replicas().isEmpty();
     }
 
     /** For a disk whose witnesses {@linkplain #haveWitnessesLapsed have lapsed}, whatever its map says by now. */

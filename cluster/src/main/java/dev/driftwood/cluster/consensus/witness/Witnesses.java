@@ -1,9 +1,9 @@
 package dev.driftwood.cluster.consensus.witness;
 
-import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.Alarms;
 import dev.driftwood.cluster.Chore;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.SealedFile;
 import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.identity.Identity;
 import dev.driftwood.cluster.identity.NodeId;
@@ -64,9 +64,9 @@ public final class Witnesses implements AutoCloseable {
         new WitnessAdmin(transport).serve(this);
         // Replicas may have moved away from the witnesses.
         maps.onChange(_ -> {
-reportSoon();
-watch.wake();
-});
+            reportSoon();
+            watch.wake();
+        });
     }
 
     /** Has the disk checked and then vouched for, in the background, given what was found on it. */
