@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import dev.driftwood.cluster.FileTree;
 import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
 import static dev.driftwood.cluster.consensus.RebootsTest.assertStaysSilent;
 import static dev.driftwood.cluster.consensus.RebootsTest.restore;
@@ -42,6 +43,38 @@ class CopiedFoldersTest {
             cluster.publish();
             cluster.runUntil(first::hasRetired);
             assertThat(cluster.node(1).items()).containsOnly("first", "second");
+        }
+    }
+
+    /** The disk had only not been mounted, and returns with the write. */
+    @Test
+    void anEmptyDiskInThePlaceOfItsWitnessDoesNotClearACopy() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node third = cluster.node(2);
+            leader.save("first");
+            third.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.save("second");
+            cluster.close();
+            node.powerOff();
+            restore(node, copy);
+            Path unmounted = Files.move(leader.folder, folder.resolve("unmounted"));
+            leader.start();
+            third.start();
+
+            assertStaysSilent(node.start());
+
+            leader.stop();
+            FileTree.delete(leader.folder);
+            Files.move(unmounted, leader.folder);
+            leader.start();
+            cluster.runUntil(node::hasRetired);
+            assertThat(third.items()).containsOnly("first", "second");
         }
     }
 

@@ -125,6 +125,34 @@ class WitnessLimitsTest {
         }
     }
 
+    /** That is just like a power cut at the time of the image, in which one disk broke. */
+    @Test
+    @ExpectedToFail(
+            issue = "Two kinds of restore cannot be caught while all who know better are down",
+            with = "what was saved")
+    void aNodeThatIsRestoredWhileItsWitnessLosesItsDiskLosesNothing() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node leader = cluster.node(0);
+            Node node = cluster.node(1);
+            Node third = cluster.node(2);
+            leader.save("first");
+            third.stop();
+            node.stop();
+            Path copy = copy(node.folder, folder.resolve("copy"));
+            cluster.runUntil(node.start().groups()::isReady);
+            leader.save("second");
+            cluster.close();
+            node.powerOff();
+            restore(node, copy);
+            FileTree.delete(leader.folder);
+            leader.start();
+            node.start();
+
+            assertThat(third.start().items()).as("what was saved").contains("second");
+        }
+    }
+
     /** Only their machines, which have not rebooted, know that the restored two saved nothing without the third. */
     @Test
     @ExpectedToFail(issue = "Restoring two holders of a shard stops it until it is revived", with = "a majority serves")

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  *
  * <p>Witnesses that the map has declared lost may only be cut off, and those whose disks are copies may have forgotten. So
  * a disk does without them only if it hears from all of its peers instead, and takes the same care of their logs and terms. A peer is excused only if its disk is known to be gone.
+ * A disk that is seen to be a copy needs an operator's word even for that, since the two of them may have saved writes that nobody else has.
  *
  * <p>A disk that names no witnesses may be a copy from before it chose any, and one whose witnesses are lost may be a copy
  * from before it chose others. Both also ask the witnesses that they would choose now. The map that those are chosen from
@@ -175,7 +176,7 @@ final class RollbackCheck {
     }
 
     private boolean isGone(NodeId peer, ClusterMap map) {
-        return goneForGood.contains(peer) || replaced.contains(peer) || hasSuccessor(peer, map);
+        return goneForGood.contains(peer) || (!isCopy && (replaced.contains(peer) || hasSuccessor(peer, map)));
     }
 
     /** Whether another copy of this disk, and those who have not answered, could be a majority of some group. */
