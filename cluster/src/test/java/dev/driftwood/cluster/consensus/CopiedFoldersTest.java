@@ -1,11 +1,11 @@
 package dev.driftwood.cluster.consensus;
 
-import dev.driftwood.cluster.FileTree;
 import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
 import static dev.driftwood.cluster.consensus.RebootsTest.assertStaysSilent;
 import static dev.driftwood.cluster.consensus.RebootsTest.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.cluster.FileTree;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
 import java.nio.file.Files;
 import java.nio.file.Path;
