@@ -22,7 +22,7 @@ Three in `InterruptedMovesTest`, which failed without the fix. The author's firs
 ## Cost
 
 A new call between nodes. A newcomer that is dead must be named too. After a revival from a listener, files that had not reached it cannot be read until the old voter rejoins or offers them.
-Where the sleeper is preferred, the later writes to the parent's half are still lost.
+Where the sleeper was preferred, the later writes to the parent's half were still lost. [Entry 1200](1200-a-revival-kept-only-one-half-of-a-split.md) ends that.
 
 ## What was tried against it
 

@@ -9,10 +9,10 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
-import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,7 +164,7 @@ class SplitsTest {
     }
 
     @Test
-    void aLastCopyThatSleptThroughASplitIsPreferredToANewcomerThatHasOnlyOneHalf() throws Exception {
+    void aLastCopyThatSleptThroughASplitKeepsTheHalfThatTheNewcomerLacks() throws Exception {
         splitWhileCSleepsAndBeginAMove();
 
         reviveFromC();
@@ -174,14 +174,8 @@ class SplitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A revival after a split can lose writes that a survivor has",
-            with = "the newcomer's write")
     void theHalfThatTheNewcomerHasKeepsItsLaterWrites() throws Exception {
-        String key = KEYS.stream()
-                .filter(any -> HashRange.ALL.lowerHalf().contains(KeyHash.of(any)))
-                .findFirst()
-                .orElseThrow();
+        String key = keyIn(HashRange.ALL.lowerHalf());
         splitWhileCSleepsAndBeginAMove();
         assertThat(raise(key)).isEqualTo(2);
         assertThat(read(key, a)).isEqualTo(2);
@@ -191,6 +185,82 @@ class SplitsTest {
 
         cluster.want(c);
         assertThat(read(key, outsider)).as("the newcomer's write").isEqualTo(2);
+        assertThat(raise(keyIn(HashRange.ALL.upperHalf())))
+                .as("the sleeper's half")
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aSleeperKeepsTheHalfThatOnlyTheNewcomerKnowsToHaveBeenSplitOff() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        beginAMove();
+        cluster.runUntil(() -> hasSplit(outsider));
+
+        assertThat(reviveFromC()).contains(SHARD, CHILD);
+
+        cluster.hearOf(outsider.replica().orElseThrow().splits().getFirst());
+        assertEveryKeyRisesTo(2);
+    }
+
+    /** The newcomer holds no replica of the child, and the map is slow to hear that it has become its voter. */
+    @Test
+    void ifBothSurvivorsSleptThroughASplitTheLaterHasBothHalves() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        beginAMove();
+        assertEveryKeyRisesTo(2);
+        until(() -> isLevelWithA(outsider));
+        outsider.stop();
+        cluster.runUntil(
+                () -> has(a, SHARD, own -> own.context().roster().listeners().isEmpty()));
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        List.of(a, b).forEach(Node::stop);
+        outsider.start();
+
+        assertThat(reviveFromC()).contains(SHARD, CHILD);
+
+        assertThat(outsider.replica(CHILD).orElseThrow().context().roster().voters())
+                .containsExactly(outsider.id());
+        assertThat(c.replica(CHILD).orElseThrow().context().index())
+                .as("the empty replica")
+                .isNegative();
+        assertEveryKeyRisesTo(3);
+    }
+
+    @Test
+    void aSleeperKeepsEveryShardThatWasSplitOffItsCopy() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        for (ShardId parent : List.of(SHARD, CHILD, SHARD)) {
+            int earlier = a.replica(parent).orElseThrow().splits().size();
+            outsider.groups().split(parent, Deadline.after(PATIENCE));
+            until(() -> has(a, parent, split -> split.splits().size() > earlier));
+            cluster.hearOf(a.replica(parent).orElseThrow().splits().getLast());
+        }
+        beginAMove();
+        until(() -> isLevelWithA(outsider));
+
+        assertThat(reviveFromC()).hasSize(4);
+
+        assertThat(reviveFromC()).as("asked again").isEmpty();
+        assertEveryKeyRisesTo(2);
+    }
+
+    private static String keyIn(HashRange range) {
+        return KEYS.stream()
+                .filter(key -> range.contains(KeyHash.of(key)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void beginAMove() {
+        outsider.holdsItsFiles = false;
+        cluster.want(a, c, outsider);
     }
 
     private void splitWhileCSleepsAndBeginAMove() throws GroupFailure {
@@ -199,8 +269,7 @@ class SplitsTest {
         split();
         until(() -> hasSplit(a));
         cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
-        outsider.holdsItsFiles = false;
-        cluster.want(a, c, outsider);
+        beginAMove();
         cluster.runUntil(() -> hasSplit(outsider));
     }
 
@@ -223,12 +292,14 @@ class SplitsTest {
         assertEveryKeyRisesTo(2);
     }
 
-    private void reviveFromC() throws IOException, NotApplied {
+    private List<GroupId> reviveFromC() throws IOException, NotApplied {
         a.stop();
         b.stop();
-        c.start();
+        if (!c.isRunning()) {
+            c.start();
+        }
         cluster.publish();
-        c.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE));
+        return c.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE));
     }
 
     @Test

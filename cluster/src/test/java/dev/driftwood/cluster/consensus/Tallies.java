@@ -17,6 +17,9 @@ final class Tallies implements Machine {
         if (!context.range().contains(KeyHash.of(key.toByteArray()))) {
             return ByteString.copyFromUtf8("not a key of " + context);
         }
+        if (context.roster().equals(Roster.UNKNOWN)) {
+            return ByteString.copyFromUtf8("no members in " + context);
+        }
         state.put(
                 key,
                 ByteString.copyFromUtf8(Integer.toString(

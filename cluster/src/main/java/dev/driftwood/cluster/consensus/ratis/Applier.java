@@ -245,10 +245,12 @@ final class Applier extends BaseStateMachine {
                 .setIndex(index)
                 .setConfigurationEntry(configuration)
                 .build();
-        apply(
-                entry,
-                () -> state.applyConfiguration(
-                        term, index, RatisTerms.bytes(entry), rosterAfter(configuration, index)));
+        apply(entry, () -> applyConfiguration(state, entry));
+    }
+
+    static void applyConfiguration(State state, LogEntryProto entry) {
+        Roster roster = rosterAfter(state.context().roster(), entry.getConfigurationEntry(), entry.getIndex());
+        state.applyConfiguration(entry.getTerm(), entry.getIndex(), RatisTerms.bytes(entry), roster);
     }
 
     @Override
@@ -264,8 +266,7 @@ final class Applier extends BaseStateMachine {
     }
 
     /** Every leader repeats the configuration when it is elected, and a change passes through a joint one. */
-    private Roster rosterAfter(RaftConfigurationProto configuration, long index) {
-        Roster before = state.context().roster();
+    private static Roster rosterAfter(Roster before, RaftConfigurationProto configuration, long index) {
         Set<NodeId> voters = RatisTerms.nodesInEntry(configuration.getPeersList());
         Set<NodeId> listeners = RatisTerms.nodesInEntry(configuration.getListenersList());
         return repeats(configuration, before) || configuration.getOldPeersCount() > 0

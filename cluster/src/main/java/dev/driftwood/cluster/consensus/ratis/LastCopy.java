@@ -5,15 +5,19 @@ import static org.apache.ratis.proto.RaftProtos.RaftPeerRole.FOLLOWER;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.state.Machines;
 import dev.driftwood.cluster.consensus.state.State;
+import dev.driftwood.cluster.consensus.wire.Batch;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.transport.CallFailed;
+import java.io.IOException;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 
-/** The two steps by which a group is revived. Raft allows neither, so only an operator's word can justify them. */
+/** The steps by which a group is revived. Raft allows none of them, so only an operator's word can justify them. */
 public final class LastCopy {
     private LastCopy() {}
 
@@ -24,6 +28,30 @@ public final class LastCopy {
         raft.hear(new NodeId("operator", 0), Math.max(raft.term(), end.term()) + 1, end);
         return raft.awaitApplied(end.index(), deadline)
                 && raft.shutOutPeersIf(() -> raft.end().equals(end));
+    }
+
+    /**
+     * Takes the log as committed only in a copy of the replica's state, and only as far as the shard had that hash. Returns
+     * whether the copy has its rows.
+     */
+    public static boolean applyLogTo(State copy, Raft raft, KeyHash hash, Machines machines) throws IOException {
+        long end = raft.end().index();
+        for (long index = copy.applied().getIndex() + 1;
+                index <= end && !copy.lineage().isFrozenFor(hash);
+                index++) {
+            LogEntryProto entry = raft.entryAt(index);
+            if (entry == null) {
+                return false;
+            }
+            if (entry.hasConfigurationEntry()) {
+                Applier.applyConfiguration(copy, entry);
+            } else {
+                var batch = Batch.parseFrom(
+                        entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+                var _ = copy.apply(entry.getTerm(), index, batch.getCommandsList(), machines);
+            }
+        }
+        return copy.lineage().hasRowsOf(hash);
     }
 
     /**

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -215,6 +216,11 @@ public final class Raft implements AutoCloseable {
                 .filter(peers -> !peers.isEmpty())
                 .map(RatisTerms::nodes)
                 .toList();
+    }
+
+    @Nullable
+    LogEntryProto entryAt(long index) throws IOException {
+        return division.getRaftLog().get(index);
     }
 
     /** Whether the state or the log has this entry, which must be a committed one. */

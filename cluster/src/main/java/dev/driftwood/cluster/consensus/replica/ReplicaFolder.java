@@ -135,14 +135,19 @@ record ReplicaFolder(GroupId group, Path path) {
 
     /** Replaces the entries and the state of a closed replica with another's. The term and the vote stay this member's. */
     void adoptCopyOf(ReplicaFolder other) throws IOException {
-        prepare();
-        if (Files.deleteIfExists(pastFile().path())) {
-            SealedFile.syncFolder(path);
-        }
+        prepareForRevival();
         FileTree.link(other.state(), incoming());
         SealedFile.syncFolder(incoming());
         adoptIncoming();
         log().copyEntriesOf(other.log());
+    }
+
+    /** A replica that begins a new era owes nothing to its {@link Predecessor}. */
+    void prepareForRevival() throws IOException {
+        prepare();
+        if (Files.deleteIfExists(pastFile().path())) {
+            SealedFile.syncFolder(path);
+        }
     }
 
     /** The replica must be closed. */

@@ -16,12 +16,15 @@ import dev.driftwood.cluster.consensus.state.OutOfRoom;
 import dev.driftwood.cluster.consensus.state.State;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Progress;
+import dev.driftwood.cluster.consensus.wire.Remains;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.consensus.witness.Promises;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import java.io.IOException;
@@ -243,15 +246,17 @@ public final class Replicas implements AutoCloseable {
      * How much of a group could be revived from here, or nothing if that cannot be told now. It waits for a change that is
      * under way, so that a replica which is being revived does not pass for none.
      */
-    synchronized Optional<LogPosition> soundEndOf(GroupId group) {
+    synchronized Optional<Remains> remainsOf(GroupId group) {
         if (closed || !host.witnesses().isCleared(group) || reopening.containsKey(group)) {
             return Optional.empty();
         }
-        return get(group)
-                .filter(replica -> !replica.isDamaged())
-                .map(replica -> replica.raft().end())
-                .filter(end -> end.index() >= 0)
-                .or(() -> Optional.of(LogPosition.NONE));
+        Optional<LocalReplica> sound = get(group).filter(replica -> !replica.isDamaged());
+        LogPosition end = sound.map(replica -> replica.raft().end())
+                .filter(last -> last.index() >= 0)
+                .orElse(LogPosition.NONE);
+        Remains.Builder remains = Remains.newBuilder().setLastTerm(end.term()).setLastIndex(end.index());
+        sound.ifPresent(replica -> remains.setFamily(replica.lineage().family()));
+        return Optional.of(remains.build());
     }
 
     /** Makes a replica the only voter of its group: see {@link Revival}. After a crash it can simply be done again. */
@@ -268,15 +273,49 @@ public final class Replicas implements AutoCloseable {
         close(replica);
         replica.folder().keepOnlyState();
         try (var state = new State(replica.group(), replica.folder().state(), host.memory())) {
-            long reported = host.maps()
-                    .current()
-                    .group(replica.group())
-                    .map(Group::votersIndex)
-                    .orElse(0L);
-            LastCopy.appointSoleVoter(state, host.self(), reported, present);
-            state.flush();
+            appointSelf(state, present);
         }
         onApplied.accept(open(replica.folder()));
+    }
+
+    /** The same for one of the {@link LostChildren}. Its state appears in one step, and is by then in the new era. */
+    synchronized void reviveFromAncestor(ShardId child, HashRange range, GroupId from, Era present)
+            throws IOException, NotApplied {
+        LocalReplica ancestor =
+                get(from).filter(this::isCurrent).orElseThrow(() -> new NotApplied(from + " is not ready"));
+        LocalReplica own = running.get(child);
+        if (own != null) {
+            if (!own.raft().shutOutPeersIf(() -> own.raft().end().index() < 0 || own.isDamaged())) {
+                throw new NotApplied(child + " has a state here by now");
+            }
+            close(own);
+        }
+        log.warn("Reviving {} from {}, at an operator's word. Any later write is lost", child, from);
+        ReplicaFolder folder = folder(child);
+        folder.prepareForRevival();
+        ancestor.state().copyTo(folder.incoming());
+        try (var state = new State(from, folder.incoming(), host.memory())) {
+            if (!LastCopy.applyLogTo(state, ancestor.raft(), new KeyHash(range.first()), host.machines())) {
+                throw new NotApplied(from + " has changed meanwhile");
+            }
+            state.flush();
+        }
+        try (var state = new State(child, folder.incoming(), host.memory())) {
+            state.narrowTo(range, host.machines());
+            appointSelf(state, present);
+        }
+        folder.adoptIncoming();
+        onApplied.accept(open(folder));
+    }
+
+    private void appointSelf(State state, Era present) throws NotApplied {
+        long reported = host.maps()
+                .current()
+                .group(state.context().group())
+                .map(Group::votersIndex)
+                .orElse(0L);
+        LastCopy.appointSoleVoter(state, host.self(), reported, present);
+        state.flush();
     }
 
     /** The same with a copy of what a retired member left. Until it is done this member is no voter, so it can be done again. */

@@ -95,6 +95,23 @@ public record Lineage(Family family) {
                 .toList();
     }
 
+    /** Whether the table still has the rows of that hash. A frozen shard has yet to drop its child's. */
+    public boolean hasRowsOf(KeyHash hash) {
+        return range().contains(hash) || isFrozenFor(hash);
+    }
+
+    public boolean isFrozenFor(KeyHash hash) {
+        return pending().filter(split -> split.range().contains(hash)).isPresent();
+    }
+
+    /** Where a shard with that range begins, if it is split off a state that stands at {@code at}. */
+    static Applied seedOf(HashRange range, Applied at) {
+        return at.toBuilder()
+                .setTerm(SEED_TERM)
+                .setFamily(Family.newBuilder().setRange(encode(range)))
+                .build();
+    }
+
     /** Where to take a command or a query whose hash this shard has given away. That stays true for ever. */
     public Optional<Reply> redirect(Command request) {
         var hash = new KeyHash(request.getKeyHash());
@@ -151,9 +168,7 @@ public record Lineage(Family family) {
                         .setRange(upper)
                         .addAllFounders(at.getVotersList())
                         .setRosterIndex(at.getRosterIndex()))
-                .setSeed(at.toBuilder()
-                        .setTerm(SEED_TERM)
-                        .setFamily(Family.newBuilder().setRange(upper)))
+                .setSeed(seedOf(range.upperHalf(), at))
                 .build());
     }
 
@@ -179,11 +194,11 @@ public record Lineage(Family family) {
         return Command.newBuilder().setMachine(SPLIT_STEP).setBody(body).build();
     }
 
-    private static Range encode(HashRange range) {
+    public static Range encode(HashRange range) {
         return Range.newBuilder().setFirst(range.first()).setLast(range.last()).build();
     }
 
-    private static HashRange decode(Range range) {
+    public static HashRange decode(Range range) {
         return new HashRange(range.getFirst(), range.getLast());
     }
 }

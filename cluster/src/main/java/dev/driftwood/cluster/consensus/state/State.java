@@ -16,6 +16,7 @@ import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.ShardId;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -212,24 +213,38 @@ public final class State implements AutoCloseable {
      * size. Returns the entry that it stands at, or nothing if this state was no longer frozen for that child.
      */
     public Optional<Applied> seed(ShardId child, Path folder, Machines machines) throws NotApplied {
+        copyTo(folder);
+        try (var copy = new State(child, folder, memory)) {
+            if (!copy.lineage().pending().map(Split::child).equals(Optional.of(child))) {
+                return Optional.empty();
+            }
+            copy.beginAt(copy.applied().getFamily().getSeed(), machines);
+            return Optional.of(copy.flush());
+        } catch (Damaged e) {
+            throw condemn(e);
+        }
+    }
+
+    /** Makes a state in {@code folder} that shares this one's files. */
+    public void copyTo(Path folder) throws NotApplied {
         try (var _ = new Still();
                 var checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(folder.toString());
         } catch (RocksDBException e) {
             throw condemn(failedWrite(e));
         }
-        try (var copy = new State(child, folder, memory);
-                var pending = new PendingWrites(copy.db)) {
-            if (!copy.lineage().pending().map(Split::child).equals(Optional.of(child))) {
-                return Optional.empty();
-            }
-            Applied seed = copy.applied().getFamily().getSeed();
-            var first = new Mark(child, seed, rosterOf(seed));
-            copy.narrow(pending, first.context, machines);
-            copy.commit(pending, first);
-            return Optional.of(copy.flush());
-        } catch (Damaged e) {
-            throw condemn(e);
+    }
+
+    /** Turns a copy of an ancestor's state, which is not in use yet, into the first state of a shard with that range. */
+    public void narrowTo(HashRange range, Machines machines) {
+        beginAt(Lineage.seedOf(range, applied()), machines);
+    }
+
+    private void beginAt(Applied seed, Machines machines) {
+        var first = new Mark(group, seed, rosterOf(seed));
+        try (var pending = new PendingWrites(db)) {
+            narrow(pending, first.context, machines);
+            commit(pending, first);
         }
     }
 

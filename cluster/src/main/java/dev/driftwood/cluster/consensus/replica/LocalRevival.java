@@ -1,0 +1,185 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Split;
+import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
+import dev.driftwood.cluster.consensus.state.Lineage;
+import dev.driftwood.cluster.consensus.wire.Batch;
+import dev.driftwood.cluster.consensus.wire.FromAncestor;
+import dev.driftwood.cluster.consensus.wire.Revive;
+import dev.driftwood.cluster.consensus.wire.Revived;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.CallFailed;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One node's part in a {@link Revival}. One thread owns it. */
+final class LocalRevival {
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    private final ReplicaHost host;
+    private final Replicas replicas;
+    private final Revive request;
+    private final Deadline deadline;
+    private final GoneNodes gone;
+    private final Set<GroupId> revived = new HashSet<>();
+
+    LocalRevival(ReplicaHost host, Replicas replicas, Revive request, Deadline deadline) {
+        this.host = host;
+        this.replicas = replicas;
+        this.request = request;
+        this.deadline = deadline;
+        this.gone = GoneNodes.parse(host, request.getGoneList());
+    }
+
+    Revived run() throws CallFailed, IOException, NotApplied {
+        gone.giveUpOnceItIsSafe(deadline);
+        BooleanSupplier isReady =
+                () -> host.witnesses().isCleared() && host.witnesses().isVouchedFor();
+        deadline.await(isReady);
+        if (!isReady.getAsBoolean()) {
+            throw new CallFailed.Refused("no witnesses vouch for this disk");
+        }
+        Era present = Era.awaitNew(InstantSource.system(), deadline);
+        if (request.getFromAncestorsCount() > 0) {
+            reviveChildren(present);
+        } else {
+            reviveAll(present);
+        }
+        return Revived.newBuilder()
+                .addAllGroups(revived.stream().map(GroupId::value).toList())
+                .addAllChildren(revived.stream()
+                        .flatMap(group -> replicas.get(group).stream())
+                        .flatMap(parent -> parent.splits().stream())
+                        .map(split -> split.child().value())
+                        .toList())
+                .build();
+    }
+
+    private void reviveChildren(Era present) throws IOException, NotApplied {
+        for (FromAncestor order : request.getFromAncestorsList()) {
+            var child = new ShardId(order.getGroup());
+            replicas.reviveFromAncestor(
+                    child, Lineage.decode(order.getRange()), GroupId.of(order.getAncestor()), present);
+            revived.add(child);
+        }
+    }
+
+    private void reviveAll(Era present) throws CallFailed, IOException, NotApplied {
+        for (int group : request.getFromRetiredList()) {
+            if (new RetiredCopies(host, replicas).revive(GroupId.of(group), present, deadline)) {
+                revived.add(GroupId.of(group));
+            }
+        }
+        // An empty replica may be a child's, whose keys are all in its parent here. So those come last.
+        while (reviveEach(replica -> !isEmpty(replica), present) || !finishSplits()) {
+            if (!deadline.pause(POLL)) {
+                throw new NotApplied("a revived shard has yet to finish a split");
+            }
+        }
+        reviveEach(LocalRevival::isEmpty, present);
+    }
+
+    /** Returns whether there were any. */
+    private boolean reviveEach(Predicate<LocalReplica> due, Era present) throws CallFailed, IOException, NotApplied {
+        var heirs = new ArrayList<LocalReplica>();
+        for (LocalReplica replica : replicas.all()) {
+            if (due.test(replica) && isHeir(replica)) {
+                heirs.add(replica);
+            }
+        }
+        for (LocalReplica replica : heirs) {
+            replicas.revive(replica, present, deadline);
+            revived.add(replica.group());
+        }
+        return !heirs.isEmpty();
+    }
+
+    /**
+     * Takes the next step of each split that a last copy was in the middle of, or had missed. Returns whether none is
+     * left. A child that lives on by itself must not be born again, so for that one the parent only lets go of the keys.
+     */
+    private boolean finishSplits() throws NotApplied {
+        boolean finished = true;
+        for (LocalReplica parent : replicas.all()) {
+            Optional<ShardId> pending = parent.lineage().pending().map(Split::child);
+            Optional<MissedSplit> missed =
+                    MissedSplit.of(parent.context(), host.maps().current());
+            if (!parent.context().roster().voters().equals(Set.of(host.self()))
+                    || (pending.isEmpty() && missed.isEmpty())) {
+                continue;
+            }
+            finished = false;
+            ShardId child = pending.orElseGet(() -> missed.orElseThrow().child());
+            boolean isBornHere = !isTaken(child)
+                    && (inherits(child)
+                            || request.getUnclaimedList().contains(child.value())
+                            || host.maps().current().group(child).isEmpty())
+                    && (pending.isPresent()
+                            || replicas.get(child).map(LocalRevival::isEmpty).orElse(true));
+            Batch.Builder steps = Batch.newBuilder();
+            if (pending.isEmpty()) {
+                steps.addCommands(Lineage.begin(missed.orElseThrow().range()));
+            }
+            if (isBornHere) {
+                revived.add(child);
+            } else {
+                steps.addCommands(Lineage.end(child));
+            }
+            if (steps.getCommandsCount() > 0 && parent.isLeader()) {
+                // Each step names what it expects to find, so the next turn may repeat it.
+                var _ = parent.raft().leadership().commit(steps.build());
+            }
+        }
+        return finished;
+    }
+
+    /** A listener will do, if it has more than a voter that is left. If none is left, the retired copies may have more. */
+    private boolean isHeir(LocalReplica replica) throws NotApplied {
+        return !replica.isDamaged()
+                && replica.raft().electorates().stream().anyMatch(gone::leaveAMinorityOf)
+                && !isTaken(replica.group())
+                && inherits(replica.group());
+    }
+
+    /** Of a child that the map has not heard of, the founders say what the map would. */
+    private boolean inherits(GroupId id) throws NotApplied {
+        Optional<Group> group = host.maps()
+                .current()
+                .group(id)
+                .or(() -> foundersOf(id).map(founders -> Group.founded(id, List.copyOf(founders))));
+        return group.isPresent()
+                && new Survivors(host, gone).heirOf(group.get()).equals(Optional.of(host.self()));
+    }
+
+    private Optional<Set<NodeId>> foundersOf(GroupId child) {
+        return replicas.all().stream()
+                .map(LocalReplica::lineage)
+                .flatMap(lineage -> Stream.concat(lineage.splits().stream(), lineage.pending().stream()))
+                .filter(split -> split.child().equals(child))
+                .map(split -> split.founders().voters())
+                .findAny();
+    }
+
+    private static boolean isEmpty(LocalReplica replica) {
+        return replica.raft().end().index() < 0;
+    }
+
+    private boolean isTaken(GroupId group) {
+        return request.getTakenList().contains(group.value());
+    }
+}

@@ -1,0 +1,149 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.consensus.Context;
+import dev.driftwood.cluster.consensus.Era;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.Split;
+import dev.driftwood.cluster.consensus.replica.Survivors.Copy;
+import dev.driftwood.cluster.consensus.state.Lineage;
+import dev.driftwood.cluster.consensus.wire.FromAncestor;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
+import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
+import dev.driftwood.cluster.map.Shard;
+import dev.driftwood.cluster.map.ShardId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The shards of which no replica is left, but whose keys are in a copy of an ancestor that has not finished the split. If
+ * that ancestor has several survivors, its heir may be another, whose state would replace that copy. So a {@link Revival}
+ * first revives each such child from the newest copy that has its keys, and each half has the best that is left of it.
+ *
+ * <p>Why that is safe. The child has lost its majority, and all of its hosts that are left have said that they have nothing.
+ * The ancestor's replica is only read, so a revival that gets no further leaves it as it was. And no ancestor is revived until
+ * this is done, so a repeat asks the same nodes, and finds the child that has been made.
+ */
+final class LostChildren {
+    private final Survivors survivors;
+    private final GoneNodes gone;
+    private final Map<NodeId, List<FromAncestor>> orders = new HashMap<>();
+    private final Set<GroupId> taken = new HashSet<>();
+    private ClusterMap map;
+
+    LostChildren(Survivors survivors, ClusterMap map) throws NotApplied {
+        this.survivors = survivors;
+        this.gone = survivors.gone();
+        this.map = map;
+        for (Group group : map.groups().stream()
+                .sorted(Comparator.comparingInt(each -> each.id().value()))
+                .toList()) {
+            if (group.id() instanceof ShardId
+                    && gone.leaveAMinorityOf(group.voters())
+                    && gone.leftOf(group.hosts()).size() > 1) {
+                searchBelow(group);
+            }
+        }
+    }
+
+    /** With the splits that only the survivors know of. */
+    ClusterMap map() {
+        return map;
+    }
+
+    /** The children that each node is to revive. */
+    Map<NodeId, List<FromAncestor>> orders() {
+        return orders;
+    }
+
+    /** Those, and any that an earlier revival made on a node that the map does not name yet. No heir may revive them again. */
+    Set<GroupId> taken() {
+        return taken;
+    }
+
+    private void searchBelow(Group parent) throws NotApplied {
+        var copies = new ArrayList<>(survivors.copiesOf(parent.id(), gone.leftOf(parent.hosts())));
+        copies.forEach(this::noteSplitsOf);
+        List<Group> children = copies.stream()
+                .flatMap(this::descendantsIn)
+                .distinct()
+                .flatMap(child -> map.group(child).stream())
+                .filter(child -> gone.leaveAMinorityOf(child.voters()))
+                .toList();
+        List<NodeId> nodes = gone.leftOf(Stream.concat(Stream.of(parent), children.stream())
+                .flatMap(group -> group.hosts().stream())
+                .distinct()
+                .toList());
+        var lost = new ArrayList<Group>();
+        for (Group child : children) {
+            List<Copy> own = survivors.copiesOf(child.id(), nodes);
+            if (own.stream().anyMatch(copy -> isRevivedElsewhere(child, copy))) {
+                taken.add(child.id());
+            } else if (own.stream()
+                    .allMatch(copy -> copy.isEmpty() || !child.hosts().contains(copy.holder()))) {
+                lost.add(child);
+            }
+            copies.addAll(own);
+        }
+        for (Group child : lost) {
+            if (taken.add(child.id())) {
+                order(child, copies);
+            }
+        }
+    }
+
+    /** A nearer ancestor has a higher number, and was split off later than the further one's copy ends. */
+    private void order(Group child, List<Copy> copies) {
+        Copy best = copies.stream()
+                .filter(copy -> descendantsIn(copy).anyMatch(child.id()::equals))
+                .max(Comparator.<Copy>comparingInt(copy -> copy.group().value())
+                        .thenComparing(Survivors.byMeritFor(child)))
+                .orElseThrow();
+        orders.computeIfAbsent(best.holder(), _ -> new ArrayList<>())
+                .add(FromAncestor.newBuilder()
+                        .setGroup(child.id().value())
+                        .setAncestor(best.group().value())
+                        .setRange(Lineage.encode(
+                                map.rangeOf(new ShardId(child.id().value())).orElseThrow()))
+                        .build());
+    }
+
+    private static boolean isRevivedElsewhere(Group child, Copy copy) {
+        return !child.hosts().contains(copy.holder())
+                && Era.of(copy.end().index()).number()
+                        > Era.of(child.votersIndex()).number();
+    }
+
+    private void noteSplitsOf(Copy copy) {
+        for (Split split : copy.lineage().splits()) {
+            if (map.group(split.child()).isEmpty()) {
+                map = map.with(
+                        new Shard(split.child(), split.range().first()),
+                        Group.founded(
+                                split.child(), List.copyOf(split.founders().voters())));
+            }
+        }
+    }
+
+    /** The other shards whose keys the copy still has. */
+    private Stream<ShardId> descendantsIn(Copy copy) {
+        var context = new Context(
+                copy.group(), copy.end().index(), Roster.UNKNOWN, copy.lineage().range());
+        return Stream.concat(
+                        MissedSplit.unknownTo(context, map).map(MissedSplit::range).stream(),
+                        copy.lineage().pending().map(Split::range).stream())
+                .filter(_ -> !copy.isEmpty())
+                .flatMap(range -> map.shards().stream().filter(shard -> range.contains(new KeyHash(shard.firstHash()))))
+                .map(Shard::id)
+                .filter(shard -> !shard.equals(copy.group()));
+    }
+}

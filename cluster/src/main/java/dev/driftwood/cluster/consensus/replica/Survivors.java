@@ -1,0 +1,107 @@
+package dev.driftwood.cluster.consensus.replica;
+
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
+import dev.driftwood.cluster.consensus.state.Lineage;
+import dev.driftwood.cluster.consensus.wire.Remains;
+import dev.driftwood.cluster.consensus.wire.RemainsRequest;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
+import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.cluster.transport.Lane;
+import dev.driftwood.cluster.transport.Poll;
+import dev.driftwood.cluster.transport.Rpc;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Asks the nodes that are left what they have of a group, and finds its heir, from which a {@link Revival} carries on.
+ *
+ * <p>Why a group has only one heir. It is the host with the longest log, and is chosen only once all that are left have
+ * answered. They all find the same one, since the one that is revived is then in the latest era.
+ */
+record Survivors(ReplicaHost host, GoneNodes gone) {
+    private static final Rpc<RemainsRequest, Remains> RPC =
+            Rpc.of("group.remains", Lane.CONTROL, RemainsRequest.parser(), Remains.parser());
+
+    /** A node that has just rebooted may first have to outwait a lease. */
+    private static final Duration CLEARING_TIMEOUT = WitnessProtocol.LEASE.multipliedBy(2);
+
+    /** @param lineage that of its state, which may be behind its log */
+    record Copy(GroupId group, NodeId holder, LogPosition end, Lineage lineage) {
+        boolean isEmpty() {
+            return end.index() < 0;
+        }
+    }
+
+    static void serve(ReplicaHost host, Replicas replicas) {
+        host.transport().serve(RPC, (request, caller) -> describe(host, replicas, request, caller.deadline()));
+    }
+
+    /** Of those with the same log, a voter is sure to have the files. */
+    static Comparator<Copy> byMeritFor(Group group) {
+        return Comparator.comparing(Copy::end, LogPosition.BY_AGE)
+                .thenComparing(copy -> group.voters().contains(copy.holder()))
+                .thenComparing(copy -> group.wanted().contains(copy.holder()))
+                .thenComparing(Copy::holder);
+    }
+
+    /** Empty unless the group may have stopped. */
+    Optional<NodeId> heirOf(Group group) throws NotApplied {
+        List<NodeId> left = gone.leftOf(group.hosts());
+        List<Copy> copies = List.of();
+        if (gone.leaveAMinorityOf(group.voters())) {
+            if (left.size() == 1) {
+                return Optional.of(left.getFirst());
+            }
+            copies = copiesOf(group.id(), left);
+        } else if (gone.mayHaveStopped(group)
+                && !group.isSettled()
+                && left.stream().noneMatch(host.transport()::isUnresponsive)) {
+            copies = ask(group.id(), left, GoneNodes.ROLL_CALL_TIMEOUT).orElse(List.of());
+        }
+        return copies.stream().max(byMeritFor(group)).map(Copy::holder);
+    }
+
+    /** One for each of the nodes, which must all answer. */
+    List<Copy> copiesOf(GroupId group, List<NodeId> nodes) throws NotApplied {
+        return ask(group, nodes, CLEARING_TIMEOUT)
+                .orElseThrow(
+                        () -> new NotApplied(
+                                "any of " + nodes + " may have the newest copy of " + group
+                                        + ". Ask again when they all answer and none waits for `trust`, or name those that are gone too"));
+    }
+
+    private Optional<List<Copy>> ask(GroupId group, List<NodeId> nodes, Duration timeout) {
+        var request = RemainsRequest.newBuilder()
+                .setGroup(group.value())
+                .addAllGone(gone.print())
+                .build();
+        Deadline deadline = Deadline.after(timeout);
+        Map<NodeId, Copy> copies = Poll.<NodeId, Copy>of(nodes, node -> {
+                    Remains remains = host.transport().call(node, RPC, request, deadline);
+                    var end = new LogPosition(remains.getLastTerm(), remains.getLastIndex());
+                    return new Copy(group, node, end, new Lineage(remains.getFamily()));
+                })
+                .await(_ -> false, deadline);
+        return Optional.of(List.copyOf(copies.values())).filter(all -> all.size() == nodes.size());
+    }
+
+    private static Remains describe(ReplicaHost host, Replicas replicas, RemainsRequest request, Deadline deadline)
+            throws CallFailed {
+        GroupId group = GroupId.of(request.getGroup());
+        if (!host.witnesses().isCleared(group)) {
+            GoneNodes.parse(host, request.getGoneList()).giveUpOnceItIsSafe(deadline);
+        }
+        deadline.await(() -> host.witnesses().isCleared(group));
+        return replicas.remainsOf(group)
+                .orElseThrow(() -> new CallFailed.Refused("it is not known yet what this node has of " + group));
+    }
+}
