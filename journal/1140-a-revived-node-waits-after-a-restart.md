@@ -11,12 +11,12 @@ The nodes that `revive` names as gone are kept only in memory. `trust` drops the
 
 ## Fix
 
-**None: it is open.** It was found too late for a change to the witness protocol to be attacked, and neither of the two that suggest themselves is plainly safe. If `trust` let a disk go without witnesses, a node that is
+**None at first; see [entry 1202](1202-trust-did-not-help-a-sole-survivor.md).** It was found too late for a change to the witness protocol to be attacked, and neither of the two that suggest themselves is plainly safe. If `trust` let a disk go without witnesses, a node that is
 only cut off would make promises that nobody else remembers. If the names were kept on the disk, a backup would hold them too, and they would have to be dropped when one of those nodes returns. Neither was tried.
 
 ## Test
 
-`WitnessProtocolTest.trustEndsTheWaitOfASoleSurvivorThatHasRestarted` is expected to fail. `namingTheOthersAgainEndsTheWaitOfASoleSurvivorThatHasRestarted` guards the way out, with and without an earlier `trust`.
+`WitnessProtocolTest.trustEndsTheWaitOfASoleSurvivorThatHasRestarted` was expected to fail. `namingTheOthersAgainEndsTheWaitOfASoleSurvivorThatHasRestarted` guards the way out, with and without an earlier `trust`.
 Both play to one node whose peers are scripted.
 
 ## Cost

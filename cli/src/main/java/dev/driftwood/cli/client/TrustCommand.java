@@ -40,6 +40,7 @@ public final class TrustCommand implements Runnable {
                 reply,
                 trusted.isEmpty()
                         ? "None of those nodes is waiting for its witnesses, so nothing has changed."
-                        : "Trusted the disks of " + trusted + ". Each chooses new witnesses, and votes in a moment.");
+                        : "Trusted the disks of " + trusted
+                                + ". Each chooses new witnesses, and votes as soon as one answers, or at once if it is the only voter left.");
     }
 }

@@ -74,6 +74,10 @@ final class ProgressReporter {
     private WitnessConfiguration configuration;
 
     private WitnessConfiguration syncedConfiguration;
+
+    /** The candidates that it may do without, until it has witnesses again. */
+    private Set<NodeId> dispensable = Set.of();
+
     private @Nullable WitnessSelector selector;
     private @Nullable Announcement latest;
     private boolean isStarted;
@@ -188,11 +192,11 @@ final class ProgressReporter {
     }
 
     synchronized boolean isWriteQuorum(Set<NodeId> nodes) {
-        return configuration.isWriteQuorum(nodes::contains, goneForGood.get());
+        return configuration.isWriteQuorum(nodes::contains, excused());
     }
 
     synchronized Optional<WitnessWait> waitingFor() {
-        if (isVouchedFor() || configuration.isWriteQuorum(this::isReachable, goneForGood.get())) {
+        if (isVouchedFor() || configuration.isWriteQuorum(this::isReachable, excused())) {
             return Optional.empty();
         }
         List<NodeId> silent = configuration.audience(node.map()).keySet().stream()
@@ -213,6 +217,18 @@ final class ProgressReporter {
         configuration = configuration.abandoned();
         unconfirmed.clear();
         scheduleLedgerRound();
+    }
+
+    /** Lets a disk that has given up on its witnesses go without any, until one of its present candidates answers. */
+    synchronized void dispenseWithCandidates() {
+        dispensable = Set.copyOf(new WitnessSelector(node.self(), node.map()).candidates());
+    }
+
+    private Set<NodeId> excused() {
+        return dispensable.isEmpty() || !configuration.current().isEmpty()
+                ? goneForGood.get()
+                : Stream.concat(dispensable.stream(), goneForGood.get().stream())
+                        .collect(Collectors.toSet());
     }
 
     private synchronized byte[] ledger(long ofGeneration, long counter) {
@@ -336,6 +352,9 @@ final class ProgressReporter {
                     Stream.concat(absent, goneForGood.get().stream()).collect(Collectors.toSet()));
             configuration = configuration.switchedTo(next, this::isAnswering);
         }
+        if (!configuration.current().isEmpty()) {
+            dispensable = Set.of();
+        }
         sender.forgetAllBut(configuration.audience(node.map()).keySet());
     }
 
@@ -413,7 +432,7 @@ final class ProgressReporter {
     }
 
     private void sendLatest() {
-        boolean hasCalled = latest != null && sender.send(latest, goneForGood.get());
+        boolean hasCalled = latest != null && sender.send(latest, excused());
         // A lease that is running out cannot wait for the next round to notice that a call was dropped.
         if (hasCalled && leaseEnd - node.nanoTime() < USUAL_LEASE_LEFT.toNanos()) {
             node.schedule(WitnessLink.SLOW_AFTER.plusMillis(1), this::resendIfUnconfirmed);
@@ -423,7 +442,7 @@ final class ProgressReporter {
     private void extendLease() {
         for (Round round : unconfirmed.reversed()) {
             if (round.configuration()
-                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), goneForGood.get())) {
+                    .isWriteQuorum(witness -> sender.link(witness).confirmed >= round.number(), excused())) {
                 leaseEnd = round.beganAt() + WitnessProtocol.LEASE.toNanos();
                 configuration = configuration.afterConfirmationOf(round.configuration());
                 syncedConfiguration = syncedConfiguration.afterConfirmationOf(round.configuration());

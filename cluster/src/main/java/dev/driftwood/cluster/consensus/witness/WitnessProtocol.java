@@ -218,7 +218,8 @@ public final class WitnessProtocol {
 
     /**
      * Takes an operator's word that this disk is not an old copy, so that it stops waiting and chooses new witnesses. Those
-     * that do answer are still heard first, and may yet show that it is one.
+     * that do answer are still heard first, and may yet show that it is one. The only voter of all its groups, as after a
+     * revival, goes without witnesses until a candidate answers. No other node counts on its promises, as in a cluster of one.
      *
      * @return false, and nothing changes, if it was not waiting
      */
@@ -228,6 +229,9 @@ public final class WitnessProtocol {
             isTrustedByOperator = true;
         } else if (wait.isPresent()) {
             reporter.abandonWitnesses();
+        }
+        if (wait.isPresent() && votesAlone()) {
+            reporter.dispenseWithCandidates();
         }
         return wait.isPresent();
     }
@@ -253,6 +257,12 @@ public final class WitnessProtocol {
     /** This node as a witness of others. */
     public WitnessService service() {
         return service;
+    }
+
+    private boolean votesAlone() {
+        List<Progress> replicas = node.replicas();
+        List<String> alone = List.of(node.self().toString());
+        return !replicas.isEmpty() && replicas.stream().allMatch(replica -> alone.equals(replica.getVotersList()));
     }
 
     private LogPosition mayHaveHeld(int group) {

@@ -387,9 +387,6 @@ class WitnessProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            issue = "A revived node that restarts alone waits, and trust does not help",
-            with = "the wait has ended")
     void trustEndsTheWaitOfASoleSurvivorThatHasRestarted() {
         WitnessProtocol restarted = restartAsSoleSurvivor(Set.of(nodeId(1), nodeId(2)));
 
@@ -397,6 +394,44 @@ class WitnessProtocolTest {
         node.runFor(A_WHILE.multipliedBy(4));
 
         assertThat(restarted.isVouchedFor()).as("the wait has ended").isTrue();
+    }
+
+    @Test
+    void trustEndsTheWaitOfASoleSurvivorThatHasRebooted() {
+        var _ = restartAsSoleSurvivor(Set.of(nodeId(1), nodeId(2)));
+        WitnessProtocol rebooted = reboot(List.of());
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(rebooted.trustDisk()).isTrue();
+        node.runFor(A_WHILE.multipliedBy(4));
+
+        assertThat(rebooted.isVouchedFor()).isTrue();
+    }
+
+    @Test
+    void aTrustedNodeThatSharesAGroupStillNeedsAWitness() {
+        WitnessProtocol restarted = restartAsSoleSurvivor(Set.of(nodeId(1), nodeId(2)));
+        node.replicas = List.of(replicaWithVoters(node.self()), replicaWithVoters(node.self(), nodeId(1)));
+
+        restarted.trustDisk();
+        node.runFor(A_WHILE.multipliedBy(4));
+
+        assertThat(restarted.isVouchedFor()).isFalse();
+    }
+
+    @Test
+    void aTrustedSoleSurvivorNeedsWitnessesAgainOnceTheyHaveAnswered() {
+        WitnessProtocol restarted = restartAsSoleSurvivor(Set.of(nodeId(1), nodeId(2)));
+        restarted.trustDisk();
+        node.runFor(A_WHILE);
+        node.isReachable = _ -> true;
+        node.runFor(A_WHILE.multipliedBy(4));
+        assertThat(restarted.confirmedWitnesses()).hasSize(2);
+
+        node.isReachable = _ -> false;
+        node.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(restarted.isVouchedFor()).isFalse();
     }
 
     @ParameterizedTest
@@ -580,10 +615,17 @@ class WitnessProtocolTest {
         protocol.giveUpOn(gone);
         node.runFor(A_WHILE);
         assertThat(protocol.isVouchedFor()).as("before the restart").isTrue();
+        node.replicas = List.of(replicaWithVoters(node.self()));
 
         WitnessProtocol restarted = restart(List.of());
         node.runFor(A_WHILE);
         return restarted;
+    }
+
+    private static Progress replicaWithVoters(NodeId... voters) {
+        return Promises.none(1).toBuilder()
+                .addAllVoters(Stream.of(voters).map(NodeId::toString).toList())
+                .build();
     }
 
     private List<NodeId> startAndChooseWitnesses() {
@@ -688,6 +730,7 @@ class WitnessProtocolTest {
         ClusterMap map = Members.founded(60, 6);
         Predicate<NodeId> isReachable = _ -> true;
         Progress peersReplica = Promises.none(1);
+        List<Progress> replicas = List.of(Promises.none(1));
         List<Progress> remembered = List.of();
         boolean arePeersUnsure;
         Testimony lastTestimony = Testimony.getDefaultInstance();
@@ -725,7 +768,7 @@ class WitnessProtocolTest {
 
         @Override
         public List<Progress> replicas() {
-            return List.of(Promises.none(1));
+            return replicas;
         }
 
         @Override
