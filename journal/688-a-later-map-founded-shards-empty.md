@@ -16,6 +16,8 @@ A split's child is now marked as one. Giving it its seed's index instead was tri
 
 ## What is still open
 
+[Entry 1203](1203-a-restore-undid-a-split.md) has since mended this for splits. For moves it stands.
+
 Such shards answer 503 for good, although the old holders have their data. A parent cannot simply split again, since one that has never split does not know its range: shard 1 of two cannot tell its sibling from a lost child.
 Nor can the later map be refused, since a revived map's group rightly takes one. A further split of such a parent drops the unreachable keys, which are then only in the backup.
 

@@ -40,30 +40,24 @@ class LaterMapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void aChildThatWasBornAfterTheBackupDoesNotServeAsAnEmptyShard(int size) throws Exception {
+    void aChildThatWasBornAfterTheBackupServesWhatTheBackupHolds(int size) throws Exception {
         try (var cluster = new TestCluster(folder, size)) {
-            assertThat(countAfterUndoing(() -> split(cluster), cluster, size)).isNotEqualTo(Optional.of("0"));
+            assertThat(countAfterUndoing(() -> split(cluster), cluster, size)).hasValue("1");
         }
     }
 
+    /** To serve it as an empty shard would be another bug, which must not pass for this one. */
     @Test
-    void aShardThatMovedAfterTheBackupDoesNotServeEmptyAtItsNewHolders() throws Exception {
+    @ExpectedToFail(issue = "A node that outlives a restore of all the others can stop shards", with = "is served")
+    void aShardThatMovedAfterTheBackupServesWhatTheBackupHolds() throws Exception {
         try (var cluster = new TestCluster(folder, 5)) {
             Change move = () -> {
                 cluster.want(cluster.node(3), cluster.node(4));
                 cluster.settle();
             };
-            assertThat(countAfterUndoing(move, cluster, 5)).isNotEqualTo(Optional.of("0"));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(issue = "A node that outlives a restore of all the others can stop shards", with = "is served")
-    void whatTheBackupHoldsIsServed() throws Exception {
-        try (var cluster = new TestCluster(folder, 1)) {
-            assertThat(countAfterUndoing(() -> split(cluster), cluster, 1))
-                    .as("the key is served")
-                    .hasValue("1");
+            Optional<String> count = countAfterUndoing(move, cluster, 5);
+            assertThat(count).isNotEqualTo(Optional.of("0"));
+            assertThat(count).as("the key is served").hasValue("1");
         }
     }
 

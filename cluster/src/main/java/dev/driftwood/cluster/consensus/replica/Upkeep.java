@@ -196,6 +196,8 @@ public final class Upkeep implements AutoCloseable {
         }
         replaceDeadLeaders(map);
         replaceSlowLeaders();
+        UndoneSplit.suspectedOn(host, replicas, map)
+                .forEach(undone -> errand(undone.split().child(), undone::redo));
         for (LocalReplica replica : replicas.all()) {
             if (needsReopening(replica)) {
                 replicas.reopen(replica);
