@@ -51,6 +51,10 @@ even for calls that do not need W. For that, each cluster would keep the id twic
 These were not built:
 
 - **Refuse an id that may be from before the revival.** An id is any text, and has no age. So that means every unknown id for a day, which is the outage that `revive` is there to end.
+- **Run nothing again that was unfinished at a revival.** That is one line in `Ledger.retry`, but the invocation must still end, and no ending is true. The survivor has an acceptance and no intent both when the function had
+  yet to write, and when it had written to W. `failed` promises that only the listed writes happened, and the home does not know the key, or even its shard, so it can neither list that write nor bar it. The client would then do the work again under a new id.
+  `pending` promises an end, and dropping the entry makes the resend a first send. Asking every shard about that one write's name is not enough: the lost home may have ended the invocation and raised its mark, below which shards forget.
+  It would also fail all whose intents the survivor does have, which now finish rightly, and those whose second run makes the same write, which its shard applies only once.
 - **Have the client say when it first sent the id.** An era is a time, so the home could compare. That protects only clients that do so, and that keep the time as long as the id.
 
 ## Test
