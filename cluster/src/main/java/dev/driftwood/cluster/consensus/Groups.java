@@ -22,7 +22,7 @@ public interface Groups extends GroupCalls {
      *
      * @return the groups that this call revived
      * @throws IllegalArgumentException if one of the nodes is not missing
-     * @throws NotApplied if some are still to be revived
+     * @throws NotApplied if some are still to be revived, or cannot be
      */
     List<GroupId> revive(Set<String> goneForGood, Deadline deadline) throws NotApplied;
 

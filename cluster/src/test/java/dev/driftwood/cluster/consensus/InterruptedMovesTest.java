@@ -184,8 +184,11 @@ class InterruptedMovesTest {
 
         assertThatThrownBy(() -> staying.groups().revive(Set.of("n0", "n1"), Deadline.after(TestCluster.PATIENCE)))
                 .hasMessageContaining("n3");
-        assertThat(staying.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
-                .contains(TestCluster.SHARD);
+        assertThatThrownBy(
+                        () -> staying.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                .as("only the shard whose holders are all named stays down")
+                .hasMessageStartingWith("[shard-1001] still have no leader");
+        assertThat(staying.items()).containsExactly("saved");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.driftwood.cluster.consensus;
 import static dev.driftwood.cluster.consensus.OldDisksTest.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
@@ -376,8 +377,10 @@ class RebootsTest {
             assertThat(node.replica()).as("the old copy's replica").isEmpty();
             assertThat(refusal).hasMessageContaining("trust");
             node.stop();
-            assertThat(third.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
-                    .contains(TestCluster.SHARD);
+            assertThatThrownBy(
+                            () -> third.groups().revive(Set.of("n0", "n1", "n3"), Deadline.after(TestCluster.PATIENCE)))
+                    .as("only the shard whose holders are all named stays down")
+                    .hasMessageStartingWith("[shard-1000] still have no leader");
             assertThat(third.items()).containsOnly("first");
         }
     }

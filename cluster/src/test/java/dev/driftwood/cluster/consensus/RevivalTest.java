@@ -13,6 +13,7 @@ import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Applied;
 import dev.driftwood.cluster.consensus.wire.Barrier;
 import dev.driftwood.cluster.consensus.wire.BarrierRequest;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -208,6 +209,21 @@ class RevivalTest {
             Gates.remove(survivor.groups(), replicaOf(survivor), theirs);
 
             assertThat(survivor.localItems()).contains("kept", "later");
+        }
+    }
+
+    @Test
+    void aRevivalFailsIfItLeavesAGroupWithoutALeader() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node survivor = cluster.node(0);
+            survivor.save("lost");
+            LogPosition end = Gates.shutAtEnd(replicaOf(survivor));
+            cluster.close();
+            Gates.discard(TestCluster.SHARD, survivor.shardFolder(), end);
+
+            assertThatThrownBy(() -> revive(survivor.start(), "n1", "n2"))
+                    .hasMessageContaining(TestCluster.SHARD + "] still have no leader");
         }
     }
 

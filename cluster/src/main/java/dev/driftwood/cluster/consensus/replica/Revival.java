@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * An operator's last resort, for groups whose majority is gone for good: one survivor becomes the only voter, and is
@@ -40,6 +41,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private static final Rpc<Revive, Revived> RPC =
             Rpc.of("group.revive", Lane.CONTROL, Revive.parser(), Revived.parser());
     private static final Duration SEARCH_INTERVAL = Duration.ofMillis(500);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(8);
 
     public void serve() {
         host.transport()
@@ -72,12 +74,36 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                 deadline));
         answers.addAll(order(heirs, _ -> request, deadline));
         answers.addAll(reviveFromRetired(gone.ids(), request, deadline));
-        return answers.stream()
+        List<GroupId> revived = answers.stream()
                 .flatMap(answer -> answer.getGroupsList().stream())
                 .distinct()
                 .sorted()
                 .map(GroupId::of)
                 .toList();
+        checkHaveLeaders(
+                survivors,
+                group -> !revived.contains(group) && !children.taken().contains(group),
+                deadline);
+        return revived;
+    }
+
+    /** A group may have been passed over because it has no need, or because nothing is left that it could carry on from. */
+    private void checkHaveLeaders(Survivors survivors, Predicate<GroupId> wasPassedOver, Deadline deadline)
+            throws NotApplied {
+        List<GroupId> leaderless = host.maps().current().groups().stream()
+                .filter(survivors.gone()::mayHaveStopped)
+                .map(Group::id)
+                .filter(wasPassedOver)
+                .toList();
+        Deadline election = deadline.atMost(ELECTION_TIMEOUT);
+        while (!leaderless.isEmpty()) {
+            leaderless = survivors.leaderlessAmong(leaderless);
+            if (!leaderless.isEmpty() && !election.pause(SEARCH_INTERVAL)) {
+                throw new NotApplied(leaderless
+                        + " still have no leader. Start or name their other holders, `trust` any that waits and was"
+                        + " not restored, and ask again. A group of which no sound copy is left cannot be revived");
+            }
+        }
     }
 
     private Collection<Revived> order(Set<NodeId> nodes, Function<NodeId, Revive> request, Deadline deadline)

@@ -6,20 +6,26 @@ import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.wire.Remains;
 import dev.driftwood.cluster.consensus.wire.RemainsRequest;
+import dev.driftwood.cluster.consensus.wire.Status;
+import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Rpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Asks the nodes that are left what they have of a group, and finds its heir, from which a {@link Revival} carries on.
@@ -77,6 +83,36 @@ record Survivors(ReplicaHost host, GoneNodes gone) {
                         () -> new NotApplied(
                                 "any of " + nodes + " may have the newest copy of " + group
                                         + ". Ask again when they all answer and none waits for `trust`, or name those that are gone too"));
+    }
+
+    /** Only a node that says so of itself counts as a leader. A voter's successor may have revived the group before the map heard. */
+    List<GroupId> leaderlessAmong(List<GroupId> groups) {
+        record Seat(GroupId group, NodeId node) {}
+        ClusterMap map = host.maps().current();
+        List<Seat> seats = groups.stream()
+                .flatMap(group -> map.group(group).stream())
+                .flatMap(group -> group.hosts().stream()
+                        .flatMap(node ->
+                                Stream.concat(Stream.of(node), map.memberNamed(node.name()).map(Member::id).stream()))
+                        .filter(node -> !gone.ids().contains(node))
+                        .map(node -> new Seat(group.id(), node)))
+                .distinct()
+                .toList();
+        Deadline deadline = Deadline.after(GoneNodes.ROLL_CALL_TIMEOUT);
+        var leaderless = new ArrayList<>(groups);
+        Poll.<Seat, Status>of(seats, seat -> {
+                    var request = StatusRequest.newBuilder()
+                            .setGroup(seat.group().value())
+                            .build();
+                    return host.transport().call(seat.node(), LocalReplica.WHO_LEADS, request, deadline);
+                })
+                .await(_ -> false, deadline)
+                .forEach((seat, status) -> {
+                    if (status.getLeader().equals(seat.node().toString())) {
+                        leaderless.remove(seat.group());
+                    }
+                });
+        return leaderless;
     }
 
     private Optional<List<Copy>> ask(GroupId group, List<NodeId> nodes, Duration timeout) {
