@@ -6,18 +6,22 @@ The author of [entry 1081](1081-a-slow-candidate-was-never-elected.md) found it 
 
 ## Cause
 
-The third holder answered, and so seemed to make a majority, but it refused its vote. The candidate waited only a second for the slow one's, and began another term.
+The third holder answered, and so seemed to make a majority, but it refused its vote and the leader's entries. So the candidate waited only a second for the slow vote, and its call for it only three.
+A first fix that waited longer showed a third cause: once elected, it stepped down after 1.3 s without the slow disk's answer.
 
 ## Fix
 
-A candidacy that has lasted 3 s waits 10 s in each further round if any voter has a slow disk. Waiting from the start would have held up every split vote between two sound nodes. What a vote needs before it counts is unchanged.
+From its second round on, a candidate waits 10 s if any voter has a slow disk, and so does every call for such a vote. Waiting from the start would have held up split votes between two sound nodes.
+A leader waits 5 s for a slow follower if the others have acknowledged nothing in its term. Only timers change, and neither votes nor commits rely on them.
+
+That entry's long outage is **still open**. In one process, with the longest log on the slow disk, the shard served after 17 s with syncs of 2 s, where it had not within 60 s. With 2.7 s it had a leader after 19 s,
+but confirmed no write within 3 s. With 3.2 s nobody led within 60 s, before or after. Each is one run, and we did not find what holds up the last.
 
 ## Test
 
-`SlowDisksTest.soDoesOneWhoseThirdHolderSeemsWellAndNeverVotes` timed out without the fix.
-
-That entry's long outage is **still open**, and now has a test that is expected to fail: `aShardWhoseSlowDiskHasTheLongestLogServesSoonAfterItsLeaderStalls`.
+`SlowDisksTest.aSoundDiskIsElectedAndServesThoughTheThirdHolderSeemsWellAndRefusesIt` timed out without the leader's wait, and earlier forms of it without each of the other two.
+`aShardWhoseSlowDiskHasTheLongestLogServesSoonAfterItsLeaderStalls` shows the outage, and is expected to fail.
 
 ## Cost
 
-Sound nodes that split their votes for 3 s beside a stalled disk can wait 10 s for the next round.
+Sound nodes that split their votes twice beside a slow disk can wait 10 s for the next round. A leader that reaches only a slow follower steps down after 5 s, and not 1.3.

@@ -19,7 +19,7 @@ A node whose lease has lapsed says that it is behind. `settled` also needs a rol
 
 ## Test
 
-`SettledTest` cuts two holders off from each other, but not from the map's leader. Without the fix the status stayed `settled`. `LaggingVotersTest` checks what a node reports.
+`SettledTest` cuts two holders off from each other, but not from the map's leader. Without the fix the status stayed `settled`. `LaggingVotersTest` checks what a node reports, and each of its tests timed out when that report was left empty.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 package dev.driftwood.cluster.consensus;
 
+import dev.driftwood.cluster.consensus.wire.Progress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -292,15 +293,6 @@ class SlowDisksTest {
 
     @Test
     void aCandidateThatLearnsLateThatItNeedsASlowDiskWaitsForItsVote() throws Exception {
-        electASoundDiskWhileTheThirdHolderRefuses(Node::stop);
-    }
-
-    @Test
-    void soDoesOneWhoseThirdHolderSeemsWellAndNeverVotes() throws Exception {
-        electASoundDiskWhileTheThirdHolderRefuses(_ -> {});
-    }
-
-    private void electASoundDiskWhileTheThirdHolderRefuses(Consumer<Node> fateOfTheThird) throws Exception {
         try (var cluster = new TestCluster(folder, 3)) {
             cluster.settle();
             Node first = cluster.node(0);
@@ -329,9 +321,45 @@ class SlowDisksTest {
             });
             cluster.runUntil(() -> wasAsked.get() || sound.leads());
 
-            fateOfTheThird.accept(first);
+            first.stop();
 
             cluster.runUntil(sound::leads);
+        }
+    }
+
+    @Test
+    void aSoundDiskIsElectedAndServesThoughTheThirdHolderSeemsWellAndRefusesIt() throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node first = cluster.node(0);
+            Node slow = cluster.node(1);
+            Node sound = cluster.node(2);
+            first.save("first");
+            cluster.runUntil(() -> !sound.localItems().isEmpty());
+            slowDown(slow);
+            cluster.runUntil(() -> slow.transport().ownDisk().isSlow());
+
+            refuseLogsAndVotes(first, slow, sound);
+            refuseLogsAndVotes(sound, first, slow);
+            refuse(slow, Pulses.RPC, List.of(first.id(), sound.id()));
+            slow.tap(Raft.MESSAGE, (request, caller, node) -> {
+                if (caller.node().equals(first.id())) {
+                    throw new CallFailed.Refused("a test says so");
+                }
+                Envelope reply = node.handle(request, caller);
+                if (request.getKind() != Envelope.Kind.VOTE) {
+                    Deadline.after(SLOW_VOTE).pause(SLOW_VOTE);
+                } else if (!RequestVoteRequestProto.parseFrom(request.getBody().toByteArray()).getPreVote()) {
+                    Deadline.after(LONGER_THAN_A_CALL).pause(LONGER_THAN_A_CALL);
+                }
+                return reply;
+            });
+
+            cluster.runUntil(() -> {
+                Replica replica = sound.replica().orElseThrow();
+                Progress progress = Gates.progress(replica);
+                return sound.leads() && progress.getLastTerm() == replica.term() && progress.getCommitted() == progress.getLastIndex();
+            });
         }
     }
 

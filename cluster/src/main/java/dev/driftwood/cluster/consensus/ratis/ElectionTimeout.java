@@ -20,8 +20,8 @@ final class ElectionTimeout {
     /** A vote takes three syncs, and one that is given up on is cast anew in another term. */
     static final Duration FOR_A_SLOW_DISKS_VOTE = Duration.ofSeconds(10);
 
-    /** Quick voters settle a split vote within this time, so a candidate does not wait for a slow one until then. */
-    static final Duration WITHOUT_A_SLOW_DISKS_VOTE = Duration.ofSeconds(3);
+    /** A little less than a round, so that only a candidate's first does not wait for a slow voter that it seems not to need. */
+    static final Duration WITHOUT_A_SLOW_DISKS_VOTE = Duration.ofMillis(800);
 
     /** A slow disk's answer to its leader may take this long, and until then the leader sends it no heartbeat. */
     static final Duration FOR_A_SLOW_DISKS_ANSWER = Duration.ofSeconds(4);

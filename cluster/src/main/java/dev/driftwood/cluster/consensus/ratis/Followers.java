@@ -203,6 +203,18 @@ final class Followers {
                 .min();
     }
 
+    /** Whether a majority needs a slow disk because the other voters, however well they seem, have acknowledged nothing in this term. */
+    boolean leansOnSlowDisk() {
+        var roster = state.context().roster();
+        List<NodeId> peers = roster.voters().stream().filter(voter -> !voter.equals(host.self())).toList();
+        long quick = peers.stream()
+                .filter(peer -> !host.liveness().hasSlowDisk(peer))
+                .map(followers::get)
+                .filter(follower -> follower != null && follower.info().getMatchIndex() >= 0)
+                .count();
+        return quick + 1 < roster.majority() && peers.stream().anyMatch(host.liveness()::hasSlowDisk);
+    }
+
     List<NodeId> votersBehind() {
         return followers.entrySet().stream()
                 .filter(each -> each.getValue().isVoter() && each.getValue().isBehind())
