@@ -1,6 +1,5 @@
 package dev.driftwood.cluster.consensus;
 
-import dev.driftwood.cluster.consensus.wire.Progress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,6 +12,7 @@ import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.wire.Envelope;
+import dev.driftwood.cluster.consensus.wire.Progress;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.consensus.wire.Request;
 import dev.driftwood.cluster.consensus.witness.WitnessProtocol;
@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -349,7 +348,8 @@ class SlowDisksTest {
                 Envelope reply = node.handle(request, caller);
                 if (request.getKind() != Envelope.Kind.VOTE) {
                     Deadline.after(SLOW_VOTE).pause(SLOW_VOTE);
-                } else if (!RequestVoteRequestProto.parseFrom(request.getBody().toByteArray()).getPreVote()) {
+                } else if (!RequestVoteRequestProto.parseFrom(request.getBody().toByteArray())
+                        .getPreVote()) {
                     Deadline.after(LONGER_THAN_A_CALL).pause(LONGER_THAN_A_CALL);
                 }
                 return reply;
@@ -358,7 +358,9 @@ class SlowDisksTest {
             cluster.runUntil(() -> {
                 Replica replica = sound.replica().orElseThrow();
                 Progress progress = Gates.progress(replica);
-                return sound.leads() && progress.getLastTerm() == replica.term() && progress.getCommitted() == progress.getLastIndex();
+                return sound.leads()
+                        && progress.getLastTerm() == replica.term()
+                        && progress.getCommitted() == progress.getLastIndex();
             });
         }
     }

@@ -206,7 +206,9 @@ final class Followers {
     /** Whether a majority needs a slow disk because the other voters, however well they seem, have acknowledged nothing in this term. */
     boolean leansOnSlowDisk() {
         var roster = state.context().roster();
-        List<NodeId> peers = roster.voters().stream().filter(voter -> !voter.equals(host.self())).toList();
+        List<NodeId> peers = roster.voters().stream()
+                .filter(voter -> !voter.equals(host.self()))
+                .toList();
         long quick = peers.stream()
                 .filter(peer -> !host.liveness().hasSlowDisk(peer))
                 .map(followers::get)

@@ -147,7 +147,9 @@ final class Outbound implements RaftServerRpc, ServerFactory {
             throw new Undelivered("this replica's vote for itself does not count yet");
         }
         Duration timeout =
-                !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter)) ? ElectionTimeout.FOR_A_SLOW_DISKS_VOTE : CALL_TIMEOUT;
+                !request.getPreVote() && (own.needsSlowDisk() || host.liveness().hasSlowDisk(voter))
+                        ? ElectionTimeout.FOR_A_SLOW_DISKS_VOTE
+                        : CALL_TIMEOUT;
         return RequestVoteReplyProto.parseFrom(bodyOf(exchange(voter, Envelope.Kind.VOTE, request, timeout)));
     }
 

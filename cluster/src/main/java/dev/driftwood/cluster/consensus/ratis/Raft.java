@@ -281,7 +281,9 @@ public final class Raft implements AutoCloseable {
      */
     public void allowForSlowness(boolean isSwamped) {
         boolean waitsForDisks = standing.needsSlowDisk() && (info.isLeader() || standing.hasSlowDisk());
-        ElectionTimeout.set(division, isSwamped || waitsForDisks || (info.isLeader() && leadership().leansOnSlowDisk()));
+        ElectionTimeout.set(
+                division,
+                isSwamped || waitsForDisks || (info.isLeader() && leadership().leansOnSlowDisk()));
     }
 
     /** Starts an election as if {@code leader} had asked for it, unless the replica has left that term. */
