@@ -44,6 +44,11 @@ final class Writes {
         if (!CopySource.nameIn(request).equals(name)) {
             return copy(name, request, condition, CopySource.open(storage, request));
         }
+        // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
+        if (!request.header(DIRECTIVE).orElse("").equals("REPLACE")) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
+        }
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
         Deadline deadline = Api.deadline();
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {

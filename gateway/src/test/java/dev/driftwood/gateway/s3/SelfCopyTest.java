@@ -26,13 +26,12 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A copy onto itself is how tools change metadata. Here other writes come while it copies. An object's type stands for its bytes. */
+/** A copy onto itself is how tools change metadata. Here other writes come while it copies. An object's ETag stands for its bytes. */
 class SelfCopyTest {
     private static final ObjectName NAME = ObjectName.parse("box/clip");
     private static final Caller OWNER = new Caller("", false, new Permissions(Grants.ALL, List.of(), false));
@@ -40,6 +39,7 @@ class SelfCopyTest {
     private Optional<ObjectVersion> current = Optional.of(version(1, "old"));
     private int overtakings;
     private boolean deletes;
+    private boolean replaces = true;
 
     @Test
     void itDoesNotUndoAPut() throws IOException {
@@ -85,6 +85,15 @@ class SelfCopyTest {
         assertThat(copy(header, etag)).isEqualTo(status);
     }
 
+    /** Tools move by a copy and a delete, so only this refusal keeps an object that is moved to where it is. */
+    @ParameterizedTest
+    @CsvSource({"x-other, ''", "x-amz-metadata-directive, COPY"})
+    void oneThatWouldChangeNothingIsRefused(String header, String value) throws IOException {
+        replaces = false;
+
+        assertThat(copy(header, value)).isEqualTo(400);
+    }
+
     private int copy(String header, String value) throws IOException {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
             case "open" -> current;
@@ -98,6 +107,9 @@ class SelfCopyTest {
                 new Budget("objects", 64 << 20), new AdmissionController(1, () -> Duration.ZERO, System::nanoTime));
         var headers =
                 new DefaultHttpHeaders().add(CopySource.HEADER, NAME.toString()).add(header, value);
+        if (replaces) {
+            headers.add(Writes.DIRECTIVE, "REPLACE");
+        }
         var request = new Request("PUT", Target.parse("/" + NAME), headers, 0, InputStream.nullInputStream(), () -> 0);
         try {
             return new Writes(new Storage(store, admission, _ -> true))
@@ -109,7 +121,8 @@ class SelfCopyTest {
     }
 
     private WriteResult put(PutRequest put) {
-        long latest = current.orElseThrow().version();
+        ObjectVersion copied = current.orElseThrow();
+        long latest = copied.version();
         if (overtakings-- > 0) {
             current = deletes ? Optional.empty() : Optional.of(version(++latest, "new"));
         }
@@ -117,11 +130,11 @@ class SelfCopyTest {
                 && (current.isEmpty() || expected != latest)) {
             return new WriteResult.ConditionFailed(current.isPresent());
         }
-        current = Optional.of(version(latest + 1, put.metadata().contentType()));
+        current = Optional.of(version(latest + 1, copied.etag()));
         return new WriteResult.Written(latest + 1, 0, "");
     }
 
     private static ObjectVersion version(long number, String bytes) {
-        return new ObjectVersion(NAME, number, 0, bytes, Instant.EPOCH, new Metadata(bytes, Map.of()));
+        return new ObjectVersion(NAME, number, 0, bytes, Instant.EPOCH, Metadata.NONE);
     }
 }
