@@ -18,6 +18,8 @@ Its lock is then released like any database's, and so still stays if the file is
 `AbandonedLocksTest.evenIfOtherFilesWereSavedWhileItWasEmpty` runs Debian's SQLite, and failed without the fix. The test that was expected to fail had only imitated SQLite's calls. It now guards the other side, as
 `FilesOnAClusterTest.anEmptyFileIsNotTakenForADatabaseIfTheProgramHasNoSqlite`.
 
+On three processes, SQLite locked a new database, saved another, and ran out of CPU time. The next call could use the new one.
+
 ## Cost
 
 A node searches a function's image once, at the first such read. A program that has SQLite in it, and makes that very read of an empty file of its own, loses the lock `NAME.lock` of that file at a failure.
