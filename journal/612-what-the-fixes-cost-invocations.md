@@ -20,4 +20,13 @@ This is not the reference lab. The runs were short and the nodes still warming u
 The same command later compared a3979d73 with f60ad1e7, which has more fixes. Calls on time were 352, 375 and 304 a second before, and 320, 242 and 317 after, which is 10% fewer by the medians. The waits were 36.5, 31.9 and 43.1 ms
 before, and 38.0, 38.3 and 40.1 after. The host took CPU time from the slowest run on each side, and the ranges overlap, so this shows no further cost and no gain. No output was wrong.
 
+`./driftwood bench store --seed 7102` compared a3979d73 with a1620a60 in the same way. It does not measure small writes, which [take twice as long](151-a-recent-copy-passed-across-a-reboot.md#cost).
+
+| | Before | After |
+|---|---|---|
+| Large reads, over nginx | 69%, 75%, 80% | 90%, 79%, 80% |
+| From a leader's death until writes resume, at worst of six, s | 0.5, 0.5, 0.5 | 0.6, 0.8, 0.6 |
+| An idle node's share of a core. The goal is under 5% | 4.3%, 3.8%, 3.7% | 4.5%, **5.4%**, 4.4% |
+| 64 uploads of 60 MiB at once, s | 24.5, 31.3, 25.9 | 26.1, 30.5, 28.2 |
+
 In an earlier comparison, 64 uploads of 60 MiB at once took 22.7 to 24.8 s before, and 23.3, 24.1 and 63.7 s at 88e55d27. The slow one was not explained.
