@@ -57,6 +57,7 @@ final class StoreRig implements AutoCloseable {
     private final List<Member> members = new ArrayList<>();
     private final List<ServerSocket> silent = new ArrayList<>();
     private long epoch;
+    private long ticks;
 
     record Node(
             ReplicatedStore store,
@@ -197,9 +198,10 @@ final class StoreRig implements AutoCloseable {
         nodes.forEach(node -> node.maps().offer(map));
     }
 
-    /** Retires every ticket so far and collects every replaced version. For a test's first tick only. */
+    /** Retires every ticket so far and collects every replaced version. For a test that runs no upkeep. */
     void ageEverything() {
-        log.apply(Command.newBuilder().setTick(Tick.newBuilder().setElapsedMillis(1)));
+        log.apply(
+                Command.newBuilder().setTick(Tick.newBuilder().setFrom(ticks++).setElapsedMillis(1)));
     }
 
     /** From now on even the smallest value is a file. */

@@ -30,6 +30,7 @@ import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,32 @@ class WritingTest extends StoreScenario {
                 .until(() -> Stream.of(a, b, c).allMatch(node -> node.files().size() == 1));
         assertThat(a.files().getFirst().getName()).contains("-0000000000000001-");
         assertThat(outsider.read(NAME)).isEqualTo(LARGE);
+    }
+
+    @Test
+    void anUploadThatOutlivesEveryTicketIsGivenUp() {
+        for (int send = 0; send < 10; send++) {
+            // The write's own ticket is refused first, and then the file's.
+            rig.log.beforeNextProposal(rig::ageEverything);
+            rig.log.beforeNextProposal(() -> {});
+        }
+
+        assertThatThrownBy(() -> put(random(MIB)))
+                .isInstanceOf(StoreException.Unavailable.class)
+                .hasMessageContaining("store.upload_life");
+        assertThat(a.store().open(NAME, deadline())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"md5:0f/mode:420/uid:7", "mode:420/md5:0f/uid:7", "mode:420/uid:7/md5:0f"})
+    void anAppendDropsTheDigestsThatToolsKeepOfTheOldContentAndNothingElse(String attributes) {
+        var noted = new Metadata("text/csv", Map.of("x-amz-meta-s3cmd-attrs", attributes, "x-amz-meta-md5chksum", "Dw==", "owner", "ann"));
+        a.store().write(new Mutation.Put(NAME, ByteString.copyFromUtf8("head"), noted, Condition.ALWAYS), deadline());
+
+        outsider.store().write(APPEND, deadline());
+
+        assertThat(b.store().open(NAME, deadline()).orElseThrow().metadata())
+                .isEqualTo(new Metadata("text/csv", Map.of("x-amz-meta-s3cmd-attrs", "mode:420/uid:7", "owner", "ann")));
     }
 
     @Test

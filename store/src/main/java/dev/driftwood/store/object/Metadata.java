@@ -2,7 +2,7 @@ package dev.driftwood.store.object;
 
 import java.util.Map;
 
-/** What a writer says about an object. The store keeps it with the version and never interprets it. */
+/** What a writer says about an object. The store keeps it with the version. An append keeps all but its digests. */
 public record Metadata(String contentType, Map<String, String> user) {
     public static final Metadata NONE = new Metadata("application/octet-stream", Map.of());
 

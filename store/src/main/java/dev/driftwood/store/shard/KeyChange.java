@@ -1,6 +1,7 @@
 package dev.driftwood.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.consensus.Era;
@@ -19,6 +20,7 @@ import dev.driftwood.store.wire.ShardState;
 import dev.driftwood.store.wire.Version;
 import dev.driftwood.store.wire.Write;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What one write does to its key.
@@ -36,6 +38,9 @@ import java.util.Optional;
 final class KeyChange {
     /** Small appends are joined up to this size, so that reading a long log of lines visits few rows. */
     private static final int MAX_JOINED_EXTENT_BYTES = 4 << 10;
+
+    private static final String RCLONE_MD5 = "x-amz-meta-md5chksum";
+    private static final String S3CMD_ATTRIBUTES = "x-amz-meta-s3cmd-attrs";
 
     private final Table table;
     private final Era era;
@@ -132,7 +137,22 @@ final class KeyChange {
         // S3 clients take an ETag with a hyphen for one that is not the content's MD5.
         String digest = Etag.of(ByteString.copyFrom(last.getEtag() + content.getEtag(), UTF_8));
         String etag = digest + "-" + (number - last.getChain() + 1);
-        return publish(last.toBuilder().setNumber(number).setSize(size).setEtag(etag));
+        return publish(withoutDigests(last).setNumber(number).setSize(size).setEtag(etag));
+    }
+
+    /** For such an ETag, rclone and s3cmd believe the MD5 that they have put in the metadata instead. */
+    private static Version.Builder withoutDigests(Version version) {
+        Version.Builder rest = version.toBuilder().removeUserMetadata(RCLONE_MD5);
+        if (rest.containsUserMetadata(S3CMD_ATTRIBUTES)) {
+            String others = Stream.of(
+                            rest.getUserMetadataOrThrow(S3CMD_ATTRIBUTES).split("/"))
+                    .filter(attribute -> !attribute.startsWith("md5:"))
+                    .collect(joining("/"));
+            return others.isEmpty()
+                    ? rest.removeUserMetadata(S3CMD_ATTRIBUTES)
+                    : rest.putUserMetadata(S3CMD_ATTRIBUTES, others);
+        }
+        return rest;
     }
 
     private WriteResult delete() {

@@ -41,6 +41,9 @@ final class Upload implements AutoCloseable {
     /** A disk is not given up on sooner, even by an upload that has no time left. */
     private static final Duration LEAST_PATIENCE_WITH_THE_DISK = Duration.ofSeconds(1);
 
+    /** A pause can outlast a ticket. If every send does, the file is too large for its links, and always will be. */
+    private static final int MAX_REISSUES = 2;
+
     private final Uploads node;
     private final KeyHash key;
     private final Patience patience;
@@ -48,6 +51,7 @@ final class Upload implements AutoCloseable {
     private final Map<NodeId, Courier> couriers = new TreeMap<>();
     private Ticket ticket;
     private Roster roster = Roster.UNKNOWN;
+    private int reissues;
     private boolean committed;
 
     Upload(Uploads node, Patience patience, Ticket ticket, Roster roster) {
@@ -102,6 +106,10 @@ final class Upload implements AutoCloseable {
 
     /** Starts again under a new ticket. The nonce stays, because the checksums depend on it. */
     void reissue() {
+        if (++reissues > MAX_REISSUES) {
+            throw new StoreException.Unavailable(
+                    "sending the file to its holders keeps taking longer than store.upload_life", null);
+        }
         Shards.Status status = node.shards().status(key, patience.deadline());
         ticket = ticket.toBuilder().setIssuedAt(status.clock()).build();
         couriers.values().forEach(Courier::stop);
