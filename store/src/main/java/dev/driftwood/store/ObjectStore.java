@@ -36,11 +36,15 @@ public interface ObjectStore extends ObjectCalls {
      * @throws IOException what the body threw; the write was not applied
      */
     default WriteResult put(PutRequest request, ReadableByteChannel body, Duration patience) throws IOException {
-        return put(request, body, System::nanoTime, patience);
+        return put(request, body, System::nanoTime, patience, patience);
     }
 
-    /** @param sendersClock in nanoseconds. Of the time spent reading the body, only what it shows is not counted */
-    WriteResult put(PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience)
+    /**
+     * @param sendersClock in nanoseconds. Of the time spent reading the body, only what it shows is not counted
+     * @param left what the caller's earlier waits have left of {@code patience}
+     */
+    WriteResult put(
+            PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience, Duration left)
             throws IOException;
 
     /** Applies the mutation at most once, trying again through leader changes until the deadline. */

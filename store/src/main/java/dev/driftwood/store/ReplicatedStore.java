@@ -179,9 +179,10 @@ public final class ReplicatedStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public WriteResult put(PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience)
+    public WriteResult put(
+            PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration patience, Duration left)
             throws IOException {
-        return writer.put(request, body, sendersClock, patience);
+        return writer.put(request, body, sendersClock, patience, left);
     }
 
     @Override

@@ -185,13 +185,16 @@ class WritingTest extends StoreScenario {
     @ParameterizedTest
     @ValueSource(strings = {"md5:0f/mode:420/uid:7", "mode:420/md5:0f/uid:7", "mode:420/uid:7/md5:0f"})
     void anAppendDropsTheDigestsThatToolsKeepOfTheOldContentAndNothingElse(String attributes) {
-        var noted = new Metadata("text/csv", Map.of("x-amz-meta-s3cmd-attrs", attributes, "x-amz-meta-md5chksum", "Dw==", "owner", "ann"));
+        var noted = new Metadata(
+                "text/csv",
+                Map.of("x-amz-meta-s3cmd-attrs", attributes, "x-amz-meta-md5chksum", "Dw==", "owner", "ann"));
         a.store().write(new Mutation.Put(NAME, ByteString.copyFromUtf8("head"), noted, Condition.ALWAYS), deadline());
 
         outsider.store().write(APPEND, deadline());
 
         assertThat(b.store().open(NAME, deadline()).orElseThrow().metadata())
-                .isEqualTo(new Metadata("text/csv", Map.of("x-amz-meta-s3cmd-attrs", "mode:420/uid:7", "owner", "ann")));
+                .isEqualTo(
+                        new Metadata("text/csv", Map.of("x-amz-meta-s3cmd-attrs", "mode:420/uid:7", "owner", "ann")));
     }
 
     @Test

@@ -41,10 +41,10 @@ final class Copies {
         this.storage = storage;
     }
 
-    Copied copy(Request request, PutRequest put, Slice source) throws IOException {
+    Copied copy(Request request, PutRequest put, Slice source, Deadline deadline) throws IOException {
         Optional<String> id = request.header(CALL_HEADER);
         if (id.isEmpty()) {
-            return copy(put, source);
+            return copy(put, source, deadline);
         }
         var call = new Call(id.get(), put, source);
         var own = new CompletableFuture<Optional<Copied>>();
@@ -57,7 +57,7 @@ final class Copies {
         }
         Optional<Copied> copied = Optional.empty();
         try {
-            copied = Optional.of(copy(put, source));
+            copied = Optional.of(copy(put, source, deadline));
             return copied.get();
         } catch (StoreException e) {
             // Sends that each waited for the store in turn would get their errors ever later.
@@ -78,9 +78,9 @@ final class Copies {
     }
 
     /** The shard dates a version. If it can no longer say how, the copy's start will do, since that is before any later version. */
-    private Copied copy(PutRequest put, Slice source) throws IOException {
+    private Copied copy(PutRequest put, Slice source, Deadline deadline) throws IOException {
         Instant began = Instant.now();
-        WriteResult.Written written = storage.join(put, List.of(source), UnaryOperator.identity());
+        WriteResult.Written written = storage.join(put, List.of(source), UnaryOperator.identity(), deadline);
         try {
             Optional<Instant> modified = storage.store()
                     .open(put.name(), Deadline.after(LOOK_UP_PATIENCE))

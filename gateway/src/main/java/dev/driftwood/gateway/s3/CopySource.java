@@ -1,5 +1,6 @@
 package dev.driftwood.gateway.s3;
 
+import dev.driftwood.cluster.Deadline;
 import dev.driftwood.gateway.http.EntityTags;
 import dev.driftwood.gateway.http.ErrorCode;
 import dev.driftwood.gateway.http.PercentEncoding;
@@ -29,8 +30,8 @@ final class CopySource {
     }
 
     /** The bytes that the request's headers select, pinned. */
-    static Slice open(Storage storage, Request request) throws RequestFailure {
-        ObjectVersion object = storage.open(nameIn(request));
+    static Slice open(Storage storage, Request request, Deadline deadline) throws RequestFailure {
+        ObjectVersion object = storage.open(nameIn(request), deadline);
         request.hold(ObjectHeaders.heapBytes(object.metadata()));
         if (!Preconditions.allowRead(request, HEADER + "-", object)) {
             throw Preconditions.failed();

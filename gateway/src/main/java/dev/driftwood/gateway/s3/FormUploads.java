@@ -10,6 +10,7 @@ import dev.driftwood.gateway.http.PercentEncoding;
 import dev.driftwood.gateway.http.Request;
 import dev.driftwood.gateway.http.RequestFailure;
 import dev.driftwood.gateway.http.Response;
+import dev.driftwood.gateway.route.Api;
 import dev.driftwood.store.object.Condition;
 import dev.driftwood.store.object.ObjectName;
 import dev.driftwood.store.object.WriteResult;
@@ -58,8 +59,8 @@ record FormUploads(Storage storage, Authenticator authenticator) {
         Request put = request.withHead(request.target(), headersOf(fields)).withBody(-1, file);
         Operation.PUT_OBJECT.check(put);
         storage.admission().awaitTurn(Flow.OBJECT_WRITES, ErrorCode.SLOW_DOWN);
-        WriteResult.Written written =
-                storage.upload(name, Payload.unwrap(put), ObjectHeaders.toMetadata(put), Condition.ALWAYS);
+        WriteResult.Written written = storage.upload(
+                name, Payload.unwrap(put), ObjectHeaders.toMetadata(put), Condition.ALWAYS, Api.deadline());
         Response response = redirect.isPresent()
                 ? redirectTo(redirect.get(), name, written)
                 : confirm(fields.getOrDefault(STATUS, ""), request, name, written);

@@ -80,16 +80,19 @@ final class MultipartUploads {
     }
 
     Response putPart(ObjectName name, Request request, Caller caller) throws IOException {
+        Deadline deadline = Api.deadline();
         WriteResult.Written part =
-                storage.upload(partName(name, request, caller), request, Metadata.NONE, Condition.ALWAYS);
+                storage.upload(partName(name, request, caller), request, Metadata.NONE, Condition.ALWAYS, deadline);
         return ObjectHeaders.confirmChecksums(Response.empty(200).with("ETag", EntityTags.quote(part.etag())), request);
     }
 
     Response copyPart(ObjectName name, Request request, Caller caller) throws IOException {
+        Deadline deadline = Api.deadline();
         ObjectName part = partName(name, request, caller);
-        Slice source = CopySource.open(storage, request);
+        Slice source = CopySource.open(storage, request, deadline);
         return CopySource.result(
-                "CopyPartResult", copies.copy(request, new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source));
+                "CopyPartResult",
+                copies.copy(request, new PutRequest(part, Metadata.NONE, Condition.ALWAYS), source, deadline));
     }
 
     Response complete(ObjectName name, Request request, Caller caller) throws IOException {
@@ -140,7 +143,7 @@ final class MultipartUploads {
                 request, named.stream().map(NamedPart::elements).toList(), parts);
         var completion = new PutRequest.Completion(Staging.parse(upload.id()), upload.bucketId(), etag);
         var put = new PutRequest(name, upload.metadata(), condition, Optional.of(completion));
-        WriteResult.Written written = storage.join(put, parts, checksums::verifying);
+        WriteResult.Written written = storage.join(put, parts, checksums::verifying, Api.deadline());
         staging.remove(upload, () -> parts.stream().map(Slice::object));
         return completed(name, etag, written);
     }

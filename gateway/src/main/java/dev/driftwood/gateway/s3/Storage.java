@@ -19,6 +19,7 @@ import dev.driftwood.store.object.WriteResult;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -37,6 +38,9 @@ record Storage(
 
     /** A body of this size takes less memory than its connection does. */
     private static final int SMALL_BODY_BYTES = 8 << 10;
+
+    /** A write whose shard has returned at the last moment would otherwise be sent only to end in doubt. */
+    private static final Duration LEAST_TO_WRITE = Duration.ofSeconds(2);
 
     Storage(ObjectStore store, RequestAdmission admission, Predicate<KeyHash> mayAnswer) {
         this(store, admission, admission.half("http_across_shards"), mayAnswer);
@@ -59,7 +63,8 @@ record Storage(
     }
 
     /** Streams a request's body into a new version. */
-    WriteResult.Written upload(ObjectName name, Request request, Metadata metadata, Condition condition)
+    WriteResult.Written upload(
+            ObjectName name, Request request, Metadata metadata, Condition condition, Deadline deadline)
             throws IOException {
         // Such a request has no body, though its sender may well have meant one.
         if (request.length() == 0
@@ -71,32 +76,45 @@ record Storage(
         requireAtMostOneObject(request.length());
         long buffered = request.length() < 0 ? Exchange.BODY_BUFFER_BYTES : request.length();
         if (buffered > SMALL_BODY_BYTES) {
-            awaitShardOf(name);
+            awaitShardOf(name, deadline);
         }
         try (var _ = admission.admit(Math.min(buffered, Exchange.BODY_BUFFER_BYTES))) {
             var body = Channels.newChannel(request.body());
             return written(
                     name,
-                    store.put(new PutRequest(name, metadata, condition), body, request.clientsClock(), Api.PATIENCE));
+                    store.put(
+                            new PutRequest(name, metadata, condition),
+                            body,
+                            request.clientsClock(),
+                            Api.PATIENCE,
+                            leftToWrite(deadline)));
         }
     }
 
     /** Streams stored bytes into a new version, through a check that may throw to prevent the write. */
-    WriteResult.Written join(PutRequest put, List<Slice> slices, UnaryOperator<ReadableByteChannel> check)
+    WriteResult.Written join(
+            PutRequest put, List<Slice> slices, UnaryOperator<ReadableByteChannel> check, Deadline deadline)
             throws IOException {
         requireAtMostOneObject(slices.stream().mapToLong(Slice::length).sum());
-        awaitShardOf(put.name());
+        awaitShardOf(put.name(), deadline);
         try (var _ = admission.admit(SliceChannel.BUFFER_BYTES);
-                var body = new SliceChannel(store, slices, Api.deadline())) {
-            return written(put.name(), store.put(put, check.apply(body), Api.PATIENCE));
+                var body = new SliceChannel(store, slices, Deadline.after(leftToWrite(deadline)))) {
+            return written(
+                    put.name(),
+                    store.put(put, check.apply(body), System::nanoTime, Api.PATIENCE, leftToWrite(deadline)));
         }
     }
 
     /** A look-up waits as long as the write would, but without its buffers, which a node has for only some dozens. */
-    private void awaitShardOf(ObjectName name) {
+    private void awaitShardOf(ObjectName name, Deadline deadline) {
         if (!mayAnswer.test(name.hash())) {
-            var _ = store.open(name, Api.deadline());
+            var _ = store.open(name, deadline);
         }
+    }
+
+    private static Duration leftToWrite(Deadline deadline) {
+        Duration left = deadline.remaining();
+        return left.compareTo(LEAST_TO_WRITE) > 0 ? left : LEAST_TO_WRITE;
     }
 
     static WriteResult.Written written(ObjectName name, WriteResult result) throws RequestFailure {

@@ -30,7 +30,11 @@ final class Writes {
 
     Response put(ObjectName name, Request request, Caller caller) throws IOException {
         WriteResult.Written written = storage.upload(
-                name, request, ObjectHeaders.toMetadata(request), Preconditions.forWrite(request, name, caller));
+                name,
+                request,
+                ObjectHeaders.toMetadata(request),
+                Preconditions.forWrite(request, name, caller),
+                Api.deadline());
         return ObjectHeaders.confirmChecksums(ObjectHeaders.describe(Response.empty(200), written), request);
     }
 
@@ -41,8 +45,9 @@ final class Writes {
                 && !ObjectHeaders.toMetadata(request).user().isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A copy takes new metadata only with " + DIRECTIVE + ": REPLACE.");
         }
+        Deadline deadline = Api.deadline();
         if (!CopySource.nameIn(request).equals(name)) {
-            return copy(name, request, condition, CopySource.open(storage, request));
+            return copy(name, request, condition, CopySource.open(storage, request, deadline), deadline);
         }
         // Tools move by a copy and a delete. As in S3, only this keeps an object that is moved to where it is.
         if (!request.header(DIRECTIVE).orElse("").equals("REPLACE")) {
@@ -50,13 +55,12 @@ final class Writes {
                     "A copy onto itself needs " + DIRECTIVE + ": REPLACE, or it would change nothing.");
         }
         // That is how tools change metadata. It may replace only the version that it copies, or it would undo a write.
-        Deadline deadline = Api.deadline();
         for (int tries = 0; tries < MAX_SELF_COPIES && (tries == 0 || !deadline.hasPassed()); tries++) {
-            Slice source = CopySource.open(storage, request);
+            Slice source = CopySource.open(storage, request, deadline);
             Preconditions.require(condition, source.object());
             try {
                 return copy(
-                        name, request, new Condition.VersionIs(source.object().version()), source);
+                        name, request, new Condition.VersionIs(source.object().version()), source, deadline);
             } catch (RequestFailure failure) {
                 if (failure.code() != ErrorCode.PRECONDITION_FAILED) {
                     throw failure;
@@ -67,13 +71,14 @@ final class Writes {
                 "The object changed while it was copied onto itself. The copy was not applied: send it again.");
     }
 
-    private Response copy(ObjectName name, Request request, Condition condition, Slice source) throws IOException {
+    private Response copy(ObjectName name, Request request, Condition condition, Slice source, Deadline deadline)
+            throws IOException {
         Metadata metadata = switch (request.header(DIRECTIVE).orElse("COPY")) {
             case "COPY" -> source.object().metadata();
             case "REPLACE" -> ObjectHeaders.toMetadata(request);
             default -> throw ErrorCode.INVALID_ARGUMENT.because("The metadata directive is COPY or REPLACE.");
         };
-        Copies.Copied copied = copies.copy(request, new PutRequest(name, metadata, condition), source);
+        Copies.Copied copied = copies.copy(request, new PutRequest(name, metadata, condition), source, deadline);
         return ObjectHeaders.describe(CopySource.result("CopyObjectResult", copied), copied.written());
     }
 }

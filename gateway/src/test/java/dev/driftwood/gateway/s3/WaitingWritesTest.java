@@ -83,6 +83,8 @@ class WaitingWritesTest {
     private volatile long chargedDuringDelete;
     private volatile long chargedDuringOutage;
     private volatile boolean looksDown;
+    private volatile Duration lookUpTime = Duration.ZERO;
+    private volatile Duration leftToWrite = Duration.ZERO;
 
     @BeforeEach
     void start() throws IOException {
@@ -102,6 +104,17 @@ class WaitingWritesTest {
         assertThat(statusOf("PUT /box/clip HTTP/1.1\r\nx-amz-copy-source: box/source", ""))
                 .isEqualTo(200);
         assertThat(heldDuringWrite).isGreaterThan(LEAST_FOR_A_THOUSAND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"x-other, 10000, 6", "x-amz-copy-source, 0, 5"})
+    void aWriteHasOnlyTheTimeThatItsLookUpsHaveLeft(String header, int bytes, int seconds) throws IOException {
+        looksDown = true;
+        lookUpTime = Duration.ofSeconds(1);
+
+        assertThat(statusOf("PUT /box/clip HTTP/1.1\r\n" + header + ": box/source", "x".repeat(bytes)))
+                .isEqualTo(200);
+        assertThat(leftToWrite).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(seconds));
     }
 
     @Test
@@ -393,6 +406,7 @@ class WaitingWritesTest {
     private ObjectStore store() {
         InvocationHandler calls = (_, method, arguments) -> switch (method.getName()) {
             case "open" -> {
+                Thread.sleep(lookUpTime);
                 if (arguments[0].equals(TARGET)) {
                     chargedDuringOutage = storage.admission().budget().usedBytes();
                 }
@@ -402,6 +416,7 @@ class WaitingWritesTest {
             case "endOfMultipart" -> Optional.empty();
             case "put" -> {
                 heldDuringWrite = server.heldBytes();
+                leftToWrite = (Duration) arguments[arguments.length - 1];
                 puts.incrementAndGet();
                 Deadline.after(Duration.ofMinutes(1)).await(() -> !arePutsSlow);
                 if (doPutsFail) {

@@ -34,8 +34,8 @@ final class Patience {
         return new Patience(Optional.empty(), deadline);
     }
 
-    static Patience forStream(Duration longestStandstill) {
-        return new Patience(Optional.of(longestStandstill), Deadline.after(longestStandstill));
+    static Patience forStream(Duration longestStandstill, Duration left) {
+        return new Patience(Optional.of(longestStandstill), Deadline.after(left));
     }
 
     synchronized Deadline deadline() {

@@ -117,11 +117,12 @@ public final class Writer {
         }
     }
 
-    public WriteResult put(PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill)
+    public WriteResult put(
+            PutRequest request, ReadableByteChannel body, LongSupplier sendersClock, Duration standstill, Duration left)
             throws IOException {
         ByteString start =
                 UnsafeByteOperations.unsafeWrap(Channels.newInputStream(body).readNBytes(MAX_INLINE_BYTES + 1));
-        Patience patience = Patience.forStream(standstill);
+        Patience patience = Patience.forStream(standstill, left);
         Optional<Pass> pass = buckets.admit(request.name().bucket(), patience.deadline())
                 .filter(admitted ->
                         request.completion().stream().allMatch(end -> end.bucketId() == admitted.bucketId()));

@@ -33,7 +33,7 @@ class CourierTest {
     @Test
     void aLongFileWhoseChunksWereDroppedGetsTheTimeToBeSentAgainButOnlyOnce(@TempDir Path folder)
             throws IOException, InterruptedException {
-        Patience patience = Patience.forStream(MINUTE);
+        Patience patience = Patience.forStream(MINUTE, MINUTE);
         List<Long> deadlineAtEachSeal = new CopyOnWriteArrayList<>();
         try (Transport transport = transport();
                 var spool = new Spool(new Shelf(folder, 0).draft(), TICKET, new Budget("uploads", 0))) {

@@ -13,7 +13,7 @@ class PatienceTest {
 
     @Test
     void aShortFileHasOneDeadlineForAllItsStepsAndALongOneEarnsMore() {
-        Patience patience = Patience.forStream(MINUTE);
+        Patience patience = Patience.forStream(MINUTE, MINUTE);
         Deadline first = patience.deadline();
 
         patience.noteProgress(1 << 20, HOUR);
@@ -25,7 +25,7 @@ class PatienceTest {
 
     @Test
     void aFileThatIsBarelyLongerEarnsBarelyMoreHoweverManyStepsItTakes() {
-        Patience patience = Patience.forStream(MINUTE);
+        Patience patience = Patience.forStream(MINUTE, MINUTE);
         Deadline first = patience.deadline();
 
         for (int step = 0; step < 100_000; step++) {
@@ -39,7 +39,7 @@ class PatienceTest {
     @Test
     @ExpectedToFail(issue = "Uploads that share a thin link can starve one another", with = "a part that still moves")
     void aPartThatMovesSlowlyIsNotGivenUp() {
-        Patience patience = Patience.forStream(MINUTE);
+        Patience patience = Patience.forStream(MINUTE, MINUTE);
         Deadline first = patience.deadline();
 
         Deadline.after(Duration.ofMillis(1100)).await(() -> false);
@@ -52,7 +52,7 @@ class PatienceTest {
 
     @Test
     void aSlowClientCannotSaveUpPatience() {
-        Patience patience = Patience.forStream(MINUTE);
+        Patience patience = Patience.forStream(MINUTE, MINUTE);
 
         patience.excuse(HOUR);
 
