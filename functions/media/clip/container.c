@@ -170,6 +170,10 @@ AVCodecContext *container_new_decoder(const container *self, decoder_finder *fin
 }
 
 bool container_seek(container *self, int64_t time) {
+  if (self->has_fragments && has_false_list_of_fragments(self)) {
+    container_rewind(self);
+    return false;
+  }
   // The index of a Matroska clip covers only its video. Seeking by another track would read the file from its start.
   AVStream *indexed = self->track;
   if (container_is(self, "matroska") && indexed->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {

@@ -28,13 +28,8 @@ static int64_t end_of_packets(const container *file) {
   return av_sat_add64(file->stream.start, end);
 }
 
-static bool lists_later_fragment(container *file, int64_t end) {
-  reader *source = &file->source;
-  const AVIndexEntry *first = avformat_index_get_entry(file->track, 0);
-  if (first == NULL) return false;
-  byte_range head = {file->stream.start, FFMIN(file->stream.end, av_sat_add64(file->stream.start, first->pos))};
-  byte_range list = box_find(source, head, "sidx");
-  if (box_is_empty(list)) return false;
+// How far after this sidx its last fragment begins, or -1 if it has none.
+static int64_t find_last_listed(reader *source, byte_range list) {
   int time_bytes = box_enter(source, list);
   source->position += 8 + time_bytes;
   uint64_t before_last = box_take(source, time_bytes), last_bytes = 0;
@@ -43,7 +38,40 @@ static bool lists_later_fragment(container *file, int64_t end) {
     last_bytes = box_take(source, 4) & INT32_MAX;
     source->position += ENTRY_BYTES - 4;
   }
-  return last_bytes > 0 && before_last >= (uint64_t)(end - list.end);
+  return last_bytes > 0 ? (int64_t)FFMIN(before_last, INT64_MAX) : -1;
+}
+
+static bool is_part_of_a_fragment(const uint8_t header[BOX_HEADER_BYTES]) {
+  static const char NAMES[][4] = {{"styp"}, {"sidx"}, {"emsg"}, {"prft"}, {"moof"}, {"mdat"}};
+  bool is_part = false;
+  for (size_t i = 0; i < FF_ARRAY_ELEMS(NAMES); i++) is_part |= memcmp(header + 4, NAMES[i], 4) == 0;
+  return is_part;
+}
+
+// FFmpeg writes such a list for a track that is missing from a fragment. Every place after that fragment is then wrong.
+bool has_false_list_of_fragments(container *file) {
+  reader *source = &file->source;
+  int64_t demuxers_position = source->position;
+  byte_range rest = {file->stream.start, box_find(source, file->stream, "moof").start - BOX_HEADER_BYTES};
+  bool is_false = false;
+  for (byte_range list; !is_false && !box_is_empty(list = box_find(source, rest, "sidx")); rest.start = list.end) {
+    int64_t last = find_last_listed(source, list);
+    if (last < 0 || last > file->stream.end - list.end - BOX_HEADER_BYTES) continue;
+    uint8_t header[BOX_HEADER_BYTES];
+    container_peek(file, list.end + last, header, sizeof header);
+    is_false = !is_part_of_a_fragment(header);
+  }
+  source->position = demuxers_position;
+  return is_false;
+}
+
+static bool lists_later_fragment(container *file, int64_t end) {
+  reader *source = &file->source;
+  const AVIndexEntry *first = avformat_index_get_entry(file->track, 0);
+  if (first == NULL) return false;
+  byte_range head = {file->stream.start, FFMIN(file->stream.end, av_sat_add64(file->stream.start, first->pos))};
+  byte_range list = box_find(source, head, "sidx");
+  return !box_is_empty(list) && find_last_listed(source, list) >= FFMAX(0, end - list.end);
 }
 
 // Zeros that the last packet runs into are the sign of a copy that was interrupted.
@@ -57,15 +85,12 @@ static bool runs_into_zeros(container *file, int64_t at) {
 // Anything else may follow the last fragment. So may a whole moof, which may be empty or come after its data. But one that
 // zeros follow may have lost its list of packets to them.
 static bool has_part_of_a_fragment(container *file, int64_t at) {
-  static const char NAMES[][4] = {{"styp"}, {"sidx"}, {"emsg"}, {"prft"}, {"moof"}, {"mdat"}};
   for (bool awaits_data = false;;) {
     uint8_t header[BOX_HEADER_BYTES];
     container_peek(file, at, header, sizeof header);
     int64_t size = big32(header), left = file->stream.end - at;
-    bool is_part = false;
-    for (size_t i = 0; i < FF_ARRAY_ELEMS(NAMES); i++) is_part |= memcmp(header + 4, NAMES[i], 4) == 0;
     if (left < BOX_HEADER_BYTES && big16(header) == 0 && size > 0) return true;
-    if (!is_part) return awaits_data && left > 0 && size == 0;
+    if (!is_part_of_a_fragment(header)) return awaits_data && left > 0 && size == 0;
     if (size > left) return true;
     if (size < BOX_HEADER_BYTES) return false;
     awaits_data = memcmp(header + 4, "moof", 4) == 0;

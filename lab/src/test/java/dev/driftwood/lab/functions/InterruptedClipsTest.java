@@ -41,6 +41,25 @@ class InterruptedClipsTest {
         return text.indexOf("moof", text.indexOf("moof", text.indexOf("moof") + 1) + 1) - 4;
     }
 
+    /** FFmpeg's list of the sound's fragments then leaves out the first, and gives the others wrong places. */
+    @Test
+    void aWholeClipWhoseSoundBeginsAfterItsFirstFragmentIsNotRefused() {
+        String clip =
+                "-f lavfi -i testsrc=d=8:s=64x48 -itsoffset 0.7 -f lavfi -i sine=d=8 -g 10 -movflags dash+frag_keyframe";
+        bench.ffmpeg(clip + "+global_sidx late.mp4");
+        bench.ffmpeg(clip + " unlisted.mp4");
+
+        for (String options : List.of("'at_ms': 500", "'at_ms': 6100", "'at_ms': 6100, 'keyframe': true")) {
+            var expected = preview("unlisted.mp4", options).result();
+            byte[] picture = bench.read("out.png");
+            assertThat(preview("late.mp4", options).result()).isEqualTo(expected);
+            assertThat(bench.read("out.png")).isEqualTo(picture);
+        }
+        String excerpt = "'output': 'b/out.mp3', 'start_ms': 6000, 'length_ms': 500, 'source': ";
+        assertThat(bench.run("transcode", excerpt + "'b/late.mp4'").result())
+                .isEqualTo(bench.run("transcode", excerpt + "'b/unlisted.mp4'").result());
+    }
+
     private static void assertIsRefused(String clip) {
         preview(clip, "'at_ms': 2500").assertFailedWithoutWriting("bad_media", "truncated");
         preview(clip, "'at_ms': 2500, 'keyframe': true").assertFailedWithoutWriting("bad_media", "truncated");

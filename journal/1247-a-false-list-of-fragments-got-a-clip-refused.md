@@ -1,0 +1,21 @@
+# A whole MP4 whose sound begins late was called truncated
+
+## How it showed
+
+A tester of clients made a fragmented MP4 with FFmpeg's `global_sidx`, whose sound begins after its first fragment. `preview` failed with `bad_media` at 39 of 40 times, and so did an excerpt of its sound.
+
+## Cause
+
+The sound's list of fragments leaves out the first one, and does not say so. So every place in it is wrong, and the demuxer follows it in a seek.
+
+## Fix
+
+Before a seek, we check that each list's last fragment begins with a box that a fragment has. If one does not, the clip is read from its start.
+
+## Test
+
+`InterruptedClipsTest.aWholeClipWhoseSoundBeginsAfterItsFirstFragmentIsNotRefused` failed with the old modules.
+
+## Cost
+
+One more read for each seek in a clip with such lists. A clip whose list is false is read up to the excerpt, and `transcode` decodes its sound that far.
