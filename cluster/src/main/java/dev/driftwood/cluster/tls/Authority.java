@@ -11,6 +11,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ import org.bouncycastle.util.io.pem.PemWriter;
  * nodes/NAME.pem    for that node
  * nodes/NAME.key
  * serials/NAME      the numbers of all the certificates that it has been given, one a line
+ * serials.lost      exists if that folder had to be begun again
+ * lock              held while the authority or its list is changed
  * </pre>
  */
 public final class Authority {
@@ -79,6 +82,10 @@ public final class Authority {
     public Authority(Path folder) throws IOException {
         certificateFile = Files.createDirectories(folder).resolve("ca.pem");
         keyFile = folder.resolve("ca.key");
+        underLock(() -> foundIfMissing(folder));
+    }
+
+    private void foundIfMissing(Path folder) throws IOException {
         Path newKey = folder.resolve("ca.key.new");
         boolean hasKey = !Files.notExists(keyFile, LinkOption.NOFOLLOW_LINKS);
         if (!Files.exists(certificateFile)) {
@@ -95,6 +102,7 @@ public final class Authority {
         // Nothing is signed for a node before the key has its name, so until then an empty list is true.
         if (!hasKey && Files.exists(newKey)) {
             addToRevocations(List.of(), newKey);
+            Files.createDirectories(folder.resolve("serials"));
             Files.move(newKey, keyFile, ATOMIC_MOVE);
             SealedFile.syncFolder(folder);
         }
@@ -114,11 +122,16 @@ public final class Authority {
         if (!Files.exists(serialsOf(node))) {
             throw new IOException("this authority has made no certificate for " + node);
         }
-        addToRevocations(
-                Files.readAllLines(serialsOf(node)).stream()
-                        .map(BigInteger::new)
-                        .toList(),
-                keyFile);
+        List<BigInteger> serials = Files.readAllLines(serialsOf(node)).stream()
+                .map(BigInteger::new)
+                .toList();
+        underLock(() -> addToRevocations(serials, keyFile));
+        if (Files.exists(noteOfLostSerials())) {
+            throw new IOException("the folder serials was once lost. Only the certificates of " + node
+                    + " that were made since are now in " + revocations()
+                    + ", and any earlier one is still valid. Add the lost lines and delete " + noteOfLostSerials()
+                    + ", or change the authority");
+        }
     }
 
     /** Makes a new key and certificate for the node, in place of any that it had. Clients may call it by these hosts. */
@@ -144,7 +157,10 @@ public final class Authority {
                             new GeneralNames(
                                     hosts.stream().map(Authority::nameOf).toArray(GeneralName[]::new)));
             X509CertificateHolder signed = draft.build(signer(keyIn(keyFile)));
-            Files.createDirectories(serialsOf(node).resolveSibling(""));
+            if (!Files.exists(serialsOf(node).resolveSibling(""))) {
+                Files.writeString(noteOfLostSerials(), "", CREATE, SYNC);
+                Files.createDirectories(serialsOf(node).resolveSibling(""));
+            }
             Files.writeString(serialsOf(node), signed.getSerialNumber() + "\n", CREATE, APPEND, SYNC);
             SealedFile.syncFolder(serialsOf(node).resolveSibling(""));
             save(signed, keys, files.certificate(), files.key());
@@ -182,6 +198,24 @@ public final class Authority {
         } catch (OperatorCreationException e) {
             throw new IOException("cannot sign the revocations: " + e.getMessage(), e);
         }
+    }
+
+    private interface Change {
+        void run() throws IOException;
+    }
+
+    /** A lock on a file keeps out only other processes. */
+    private void underLock(Change change) throws IOException {
+        synchronized (Authority.class) {
+            try (var file = FileChannel.open(certificateFile.resolveSibling("lock"), CREATE, WRITE);
+                    var _ = file.lock()) {
+                change.run();
+            }
+        }
+    }
+
+    private Path noteOfLostSerials() {
+        return certificateFile.resolveSibling("serials.lost");
     }
 
     private Path serialsOf(String node) {

@@ -18,12 +18,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -183,6 +189,42 @@ class TlsTest {
 
         assertThatIOException().isThrownBy(() -> issue("kept", "s2")).withMessageContaining("revoked.pem");
         assertThat(kept.resolve("revoked.pem")).doesNotExist();
+    }
+
+    @Test
+    void revocationsAtTheSameTimeAreAllListed() throws Exception {
+        int nodes = 16;
+        for (int i = 0; i < nodes; i++) {
+            issue("ours", "s" + i);
+        }
+        var together = new CyclicBarrier(nodes);
+        try (var runs = Executors.newFixedThreadPool(nodes)) {
+            var revocations = IntStream.range(0, nodes).<Callable<Path>>mapToObj(i -> () -> {
+                var authority = new Authority(dir.resolve("ours"));
+                together.await();
+                authority.revoke("s" + i);
+                return authority.revocations();
+            });
+            for (var run : runs.invokeAll(revocations.toList())) {
+                run.get();
+            }
+        }
+
+        try (var list = Files.newInputStream(dir.resolve("ours/revoked.pem"))) {
+            assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list)).getRevokedCertificates())
+                    .hasSize(nodes);
+        }
+    }
+
+    @Test
+    void anAuthorityThatHasLostItsSerialsDoesNotClaimToHaveRevokedThemAll() throws IOException {
+        issue("ours", "s1");
+        Files.move(dir.resolve("ours/serials"), dir.resolve("lost"));
+        issue("ours", "s1");
+
+        assertThatIOException()
+                .isThrownBy(() -> new Authority(dir.resolve("ours")).revoke("s1"))
+                .withMessageContaining("still valid");
     }
 
     @Test
