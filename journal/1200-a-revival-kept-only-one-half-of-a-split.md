@@ -11,7 +11,7 @@ A child without a replica could be born only from its revived parent. So one sur
 
 ## Fix
 
-The longest log always wins the parent. Before that, each such child is revived by itself, from the newest copy that still has its keys: see `LostChildren`. That copy is only read.
+The longest log always wins the parent. Before that, each such child is revived by itself, from the newest copy that still has its keys: see `EmptyGroups`. That copy is only read.
 Its state is checkpointed, the rest of its log is applied to the checkpoint, and the result appears in one step, already in a new era.
 
 Two other ways were thought through and not built. Reviving the sleeper and then the newcomer lets the first take writes that the second loses. Giving the child an ordinary seed could fork it, if a lost holder returned.

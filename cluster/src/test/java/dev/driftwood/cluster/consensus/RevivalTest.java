@@ -227,6 +227,57 @@ class RevivalTest {
         }
     }
 
+    /** By its own log, it and the former holder are still a majority. */
+    @Test
+    void aLastCopyThatSleptThroughAMoveIsRevived() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node sleeper = cluster.node(1);
+            cluster.spreadShardsOverFourNodes();
+            cluster.settle();
+            cluster.node(0).save("kept");
+            cluster.runUntil(() -> sleeper.localItems().contains("kept"));
+            sleeper.stop();
+            cluster.want(cluster.node(0), sleeper, cluster.node(3));
+            cluster.settle();
+            cluster.runUntil(() -> cluster.node(2).replica().isEmpty());
+            List.of(cluster.node(0), cluster.node(3)).forEach(Node::stop);
+            sleeper.start();
+            cluster.publish();
+
+            assertThat(revive(sleeper, "n0", "n3")).contains(TestCluster.SHARD);
+
+            assertThat(sleeper.items()).containsOnly("kept");
+        }
+    }
+
+    @Test
+    void aGroupWhoseLastHolderHasNothingIsRevivedFromAFormerOne() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node former = cluster.node(2);
+            Node holder = cluster.node(3);
+            cluster.spreadShardsOverFourNodes();
+            cluster.settle();
+            cluster.node(0).save("kept");
+            cluster.runUntil(() -> former.localItems().contains("kept"));
+            former.stop();
+            cluster.want(cluster.node(0), cluster.node(1), holder);
+            cluster.settle();
+            LogPosition end = Gates.shutAtEnd(replicaOf(holder));
+            cluster.close();
+            Gates.discard(TestCluster.SHARD, holder.shardFolder(), end);
+            holder.start();
+            former.start();
+            cluster.publish();
+
+            assertThat(revive(holder, "n0", "n1")).contains(TestCluster.SHARD);
+
+            assertThat(revive(holder, "n0", "n1"))
+                    .as("before the map has heard")
+                    .isEmpty();
+            assertThat(former.items()).containsOnly("kept");
+        }
+    }
+
     private static boolean leads(Node node) {
         return node.replica().filter(Replica::isLeader).isPresent();
     }

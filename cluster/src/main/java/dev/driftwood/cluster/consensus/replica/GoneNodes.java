@@ -41,10 +41,7 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
                 .map(Member::id)
                 .filter(id -> names.contains(id.name()))
                 .toList();
-        Deadline deadline = Deadline.after(ROLL_CALL_TIMEOUT);
-        Set<NodeId> running = Poll.of(named, node -> answers(host, node, deadline))
-                .await(_ -> false, deadline)
-                .keySet();
+        Set<NodeId> running = runningAmong(host, named);
         Set<NodeId> silent =
                 named.stream().filter(node -> !running.contains(node)).collect(Collectors.toSet());
         for (String name : names) {
@@ -53,6 +50,13 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
             }
         }
         return new GoneNodes(host, silent);
+    }
+
+    private static Set<NodeId> runningAmong(ReplicaHost host, List<NodeId> nodes) {
+        Deadline deadline = Deadline.after(ROLL_CALL_TIMEOUT);
+        return Poll.of(nodes, node -> answers(host, node, deadline))
+                .await(_ -> false, deadline)
+                .keySet();
     }
 
     private static boolean answers(ReplicaHost host, NodeId node, Deadline deadline) throws CallFailed {
@@ -89,11 +93,7 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
     /** A node that revives nothing may have had those that are gone as its witnesses, and only an operator can excuse them. */
     void announce(Deadline deadline) {
         Revive request = Revive.newBuilder().addAllGone(print()).build();
-        List<NodeId> storage = host.maps().current().members().stream()
-                .filter(member -> member.role() == Role.STORAGE)
-                .map(Member::id)
-                .toList();
-        var _ = Poll.<NodeId, Empty>of(leftOf(storage), node -> host.transport().call(node, RPC, request, deadline))
+        var _ = Poll.<NodeId, Empty>of(storageLeft(), node -> host.transport().call(node, RPC, request, deadline))
                 .await(_ -> false, deadline);
     }
 
@@ -121,6 +121,17 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
             throw new CallFailed.Refused("this disk may be an old copy of a group that is not revived");
         }
         host.witnesses().giveUpOn(ids);
+    }
+
+    List<NodeId> runningStorage() {
+        return List.copyOf(runningAmong(host, storageLeft()));
+    }
+
+    private List<NodeId> storageLeft() {
+        return leftOf(host.maps().current().members().stream()
+                .filter(member -> member.role() == Role.STORAGE)
+                .map(Member::id)
+                .toList());
     }
 
     private boolean includeAHostOf(Group group) {

@@ -1,6 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Split;
@@ -55,8 +56,8 @@ final class LocalRevival {
             throw new CallFailed.Refused("no witnesses vouch for this disk");
         }
         Era present = Era.awaitNew(InstantSource.system(), deadline);
-        if (request.getFromAncestorsCount() > 0) {
-            reviveChildren(present);
+        if (request.getFromCopiesCount() > 0) {
+            reviveFromCopies(present);
         } else {
             reviveAll(present);
         }
@@ -70,12 +71,24 @@ final class LocalRevival {
                 .build();
     }
 
-    private void reviveChildren(Era present) throws IOException, NotApplied {
-        for (FromAncestor order : request.getFromAncestorsList()) {
-            var child = new ShardId(order.getGroup());
-            replicas.reviveFromAncestor(
-                    child, Lineage.decode(order.getRange()), GroupId.of(order.getAncestor()), present);
-            revived.add(child);
+    private void reviveFromCopies(Era present) throws CallFailed, IOException, NotApplied {
+        for (FromAncestor order : request.getFromCopiesList()) {
+            GroupId from = GroupId.of(order.getAncestor());
+            LocalReplica source = replicas.get(from).orElseThrow(() -> new NotApplied(from + " is not ready"));
+            if (order.getGroup() == order.getAncestor()) {
+                if (host.maps()
+                        .current()
+                        .group(from)
+                        .filter(group -> group.hosts().contains(host.self()))
+                        .isPresent()) {
+                    throw new NotApplied("by this node's map, it is no former holder of " + from);
+                }
+                replicas.revive(source, present, deadline);
+            } else {
+                replicas.reviveFromAncestor(
+                        new ShardId(order.getGroup()), Lineage.decode(order.getRange()), source, present);
+            }
+            revived.add(GroupId.of(order.getGroup()));
         }
     }
 
@@ -151,9 +164,24 @@ final class LocalRevival {
     /** A listener will do, if it has more than a voter that is left. If none is left, the retired copies may have more. */
     private boolean isHeir(LocalReplica replica) throws NotApplied {
         return !replica.isDamaged()
-                && replica.raft().electorates().stream().anyMatch(gone::leaveAMinorityOf)
+                && (replica.raft().electorates().stream().anyMatch(gone::leaveAMinorityOf)
+                        || hasMissedTheLostVoters(replica))
                 && !isTaken(replica.group())
                 && inherits(replica.group());
+    }
+
+    /** The map's voters were committed. A log that ends before them, or has passed that entry without them, knows only earlier ones. */
+    private boolean hasMissedTheLostVoters(LocalReplica replica) {
+        Context own = replica.context();
+        long end = replica.raft().end().index();
+        return !isEmpty(replica)
+                && host.maps()
+                        .current()
+                        .group(replica.group())
+                        .filter(group -> gone.leaveAMinorityOf(group.voters()))
+                        .map(Group::votersIndex)
+                        .filter(index -> end < index || (own.roster().index() < index && own.index() >= index))
+                        .isPresent();
     }
 
     /** Of a child that the map has not heard of, the founders say what the map would. */

@@ -278,11 +278,13 @@ public final class Replicas implements AutoCloseable {
         onApplied.accept(open(replica.folder()));
     }
 
-    /** The same for one of the {@link LostChildren}. Its state appears in one step, and is by then in the new era. */
-    synchronized void reviveFromAncestor(ShardId child, HashRange range, GroupId from, Era present)
+    /** The same for a child that is among the {@link EmptyGroups}. Its state appears in one step, and is by then in the new era. */
+    synchronized void reviveFromAncestor(ShardId child, HashRange range, LocalReplica ancestor, Era present)
             throws IOException, NotApplied {
-        LocalReplica ancestor =
-                get(from).filter(this::isCurrent).orElseThrow(() -> new NotApplied(from + " is not ready"));
+        GroupId from = ancestor.group();
+        if (!isCurrent(ancestor)) {
+            throw new NotApplied(from + " is not ready");
+        }
         LocalReplica own = running.get(child);
         if (own != null) {
             if (!own.raft().shutOutPeersIf(() -> own.raft().end().index() < 0 || own.isDamaged())) {

@@ -32,9 +32,10 @@ import java.util.function.Predicate;
  *
  * <p>Why it does no further harm. A group is revived only if the survivor's own log says that it has no majority left. That log
  * may be out of date, so the map must say so too, unless a change of voters is under way, which may have stopped the group
- * before the map heard of it. Only one of the {@link Survivors} is revived. It keeps its whole log, since any of it may have been
+ * before the map heard of it. If the log has missed the map's voters, the map's word is enough.
+ * Only one of the {@link Survivors} is revived. It keeps its whole log, since any of it may have been
  * committed, and carries on in a new {@link Era}. Any other replica is then so far behind that it is sent the whole state,
- * and is no longer heard by anyone who knows of the new era. So {@link LostChildren} come first. A group that has no
+ * and is no longer heard by anyone who knows of the new era. So {@link EmptyGroups} come first. A group that has no
  * survivor at all carries on from the newest of the {@link RetiredCopies}.
  */
 public record Revival(ReplicaHost host, Replicas replicas) {
@@ -56,20 +57,20 @@ public record Revival(ReplicaHost host, Replicas replicas) {
         GoneNodes gone = GoneNodes.named(host, names);
         gone.announce(deadline.atMost(GoneNodes.ROLL_CALL_TIMEOUT));
         var survivors = new Survivors(host, gone);
-        var children = new LostChildren(survivors, host.maps().current());
-        var heirs = new HashSet<NodeId>();
-        for (Group group : children.map().groups()) {
+        var empty = new EmptyGroups(survivors, host.maps().current());
+        var heirs = new HashSet<>(empty.orders().keySet());
+        for (Group group : empty.map().groups()) {
             survivors.heirOf(group).ifPresent(heirs::add);
         }
         Revive request = Revive.newBuilder()
                 .addAllGone(gone.print())
-                .addAllTaken(children.taken().stream().map(GroupId::value).toList())
+                .addAllTaken(empty.taken().stream().map(GroupId::value).toList())
                 .build();
         var answers = new ArrayList<Revived>();
         answers.addAll(order(
-                children.orders().keySet(),
+                empty.orders().keySet(),
                 node -> request.toBuilder()
-                        .addAllFromAncestors(children.orders().get(node))
+                        .addAllFromCopies(empty.orders().get(node))
                         .build(),
                 deadline));
         answers.addAll(order(heirs, _ -> request, deadline));
@@ -81,9 +82,7 @@ public record Revival(ReplicaHost host, Replicas replicas) {
                 .map(GroupId::of)
                 .toList();
         checkHaveLeaders(
-                survivors,
-                group -> !revived.contains(group) && !children.taken().contains(group),
-                deadline);
+                survivors, group -> !revived.contains(group) && !empty.taken().contains(group), deadline);
         return revived;
     }
 

@@ -76,6 +76,18 @@ record Survivors(ReplicaHost host, GoneNodes gone) {
         return copies.stream().max(byMeritFor(group)).map(Copy::holder);
     }
 
+    /** The groups whose hosts all say that they have nothing. They are asked at once, since each may keep a caller waiting. */
+    List<Group> emptyAmong(List<Group> groups) {
+        Map<Group, Optional<List<Copy>>> copies = Poll.<Group, Optional<List<Copy>>>of(
+                        groups, group -> ask(group.id(), gone.leftOf(group.hosts()), CLEARING_TIMEOUT))
+                .await(_ -> false, Deadline.after(CLEARING_TIMEOUT));
+        return groups.stream()
+                .filter(group -> copies.getOrDefault(group, Optional.empty())
+                        .filter(all -> all.stream().allMatch(Copy::isEmpty))
+                        .isPresent())
+                .toList();
+    }
+
     /** One for each of the nodes, which must all answer. */
     List<Copy> copiesOf(GroupId group, List<NodeId> nodes) throws NotApplied {
         return ask(group, nodes, CLEARING_TIMEOUT)

@@ -195,7 +195,16 @@ public final class WitnessProtocol {
 
     /** Whether a replica may vote for a candidate, itself included, whose log ends there. */
     public boolean maySupport(GroupId group, LogPosition candidate) {
-        return !candidate.isBefore(mayHaveHeld(group.value()));
+        return !candidate.isBefore(mayHaveHeld(group.value())) && !lacksVotersThatAreGone(group, candidate);
+    }
+
+    /** An operator's word may have cleared an old copy, which would be a majority with the voters that its group once had. */
+    private boolean lacksVotersThatAreGone(GroupId id, LogPosition candidate) {
+        return node.map()
+                .group(id)
+                .filter(group -> group.votersIndex() > Math.max(0, candidate.index()))
+                .filter(group -> group.voters().stream().anyMatch(goneForGood::contains))
+                .isPresent();
     }
 
     /** The last term in which that group's replica may have voted without knowing it, or -1. */

@@ -15,6 +15,7 @@ import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Members;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.Address;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
@@ -406,6 +407,19 @@ class WitnessProtocolTest {
         node.runFor(A_WHILE.multipliedBy(4));
 
         assertThat(rebooted.isVouchedFor()).isTrue();
+    }
+
+    @Test
+    void afterAnOperatorsWordNoCandidateIsSupportedThatHasMissedTheVotersWhoAreGone() {
+        ClusterMap first = Members.founded(3, 3);
+        Group shard = first.group(new ShardId(1)).orElseThrow();
+        node.map = first.next(List.of(), List.of(shard.withVoters(shard.voters(), 9)));
+        protocol.startWithNewDisk();
+
+        protocol.giveUpOn(Set.of(nodeId(1), nodeId(2)));
+
+        assertThat(protocol.maySupport(shard.id(), new LogPosition(1, 8))).isFalse();
+        assertThat(protocol.maySupport(shard.id(), new LogPosition(1, 9))).isTrue();
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.map.ShardId;
@@ -21,29 +22,31 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The shards of which no replica is left, but whose keys are in a copy of an ancestor that has not finished the split. If
- * that ancestor has several survivors, its heir may be another, whose state would replace that copy. So a {@link Revival}
- * first revives each such child from the newest copy that has its keys, and each half has the best that is left of it.
+ * The groups whose hosts have nothing left, but whose keys are in a copy that a {@link Revival} would otherwise destroy. A former
+ * holder deletes its replica once the group answers again. And a copy of an ancestor that has not finished a split is replaced,
+ * if that ancestor's heir is another survivor. So each such group is first revived from the newest copy that has its keys.
  *
- * <p>Why that is safe. The child has lost its majority, and all of its hosts that are left have said that they have nothing.
- * The ancestor's replica is only read, so a revival that gets no further leaves it as it was. And no ancestor is revived until
- * this is done, so a repeat asks the same nodes, and finds the child that has been made.
+ * <p>Why that is safe. The group has lost its majority, and all of its hosts that are left have said that they have nothing.
+ * An ancestor's replica is only read, so a revival that gets no further leaves it as it was. And no heir is revived until
+ * this is done, so a repeat asks the same nodes, and finds what has been made.
  */
-final class LostChildren {
+final class EmptyGroups {
     private final Survivors survivors;
     private final GoneNodes gone;
     private final Map<NodeId, List<FromAncestor>> orders = new HashMap<>();
     private final Set<GroupId> taken = new HashSet<>();
     private ClusterMap map;
 
-    LostChildren(Survivors survivors, ClusterMap map) throws NotApplied {
+    EmptyGroups(Survivors survivors, ClusterMap map) throws NotApplied {
         this.survivors = survivors;
         this.gone = survivors.gone();
         this.map = map;
+        searchFormerHolders();
         for (Group group : map.groups().stream()
                 .sorted(Comparator.comparingInt(each -> each.id().value()))
                 .toList()) {
@@ -60,7 +63,7 @@ final class LostChildren {
         return map;
     }
 
-    /** The children that each node is to revive. */
+    /** The groups that each node is to revive. */
     Map<NodeId, List<FromAncestor>> orders() {
         return orders;
     }
@@ -68,6 +71,24 @@ final class LostChildren {
     /** Those, and any that an earlier revival made on a node that the map does not name yet. No heir may revive them again. */
     Set<GroupId> taken() {
         return taken;
+    }
+
+    private void searchFormerHolders() throws NotApplied {
+        List<Group> empty = survivors.emptyAmong(map.groups().stream()
+                .filter(group -> group.votersIndex() > 0 && gone.leaveAMinorityOf(group.voters()))
+                .toList());
+        List<NodeId> running = empty.isEmpty() ? List.of() : gone.runningStorage();
+        for (Group group : empty) {
+            Optional<Copy> best = survivors.copiesOf(group.id(), running).stream()
+                    .filter(copy -> !copy.isEmpty())
+                    .max(Survivors.byMeritFor(group));
+            if (best.isPresent()) {
+                taken.add(group.id());
+                if (!isRevivedElsewhere(group, best.get())) {
+                    order(group, best.get(), FromAncestor.newBuilder());
+                }
+            }
+        }
     }
 
     private void searchBelow(Group parent) throws NotApplied {
@@ -96,31 +117,33 @@ final class LostChildren {
         }
         for (Group child : lost) {
             if (taken.add(child.id())) {
-                order(child, copies);
+                orderFromAncestor(child, copies);
             }
         }
     }
 
     /** A nearer ancestor has a higher number, and was split off later than the further one's copy ends. */
-    private void order(Group child, List<Copy> copies) {
+    private void orderFromAncestor(Group child, List<Copy> copies) {
         Copy best = copies.stream()
                 .filter(copy -> descendantsIn(copy).anyMatch(child.id()::equals))
                 .max(Comparator.<Copy>comparingInt(copy -> copy.group().value())
                         .thenComparing(Survivors.byMeritFor(child)))
                 .orElseThrow();
-        orders.computeIfAbsent(best.holder(), _ -> new ArrayList<>())
-                .add(FromAncestor.newBuilder()
-                        .setGroup(child.id().value())
-                        .setAncestor(best.group().value())
-                        .setRange(Lineage.encode(
-                                map.rangeOf(new ShardId(child.id().value())).orElseThrow()))
+        HashRange range = map.rangeOf(new ShardId(child.id().value())).orElseThrow();
+        order(child, best, FromAncestor.newBuilder().setRange(Lineage.encode(range)));
+    }
+
+    private void order(Group group, Copy source, FromAncestor.Builder order) {
+        orders.computeIfAbsent(source.holder(), _ -> new ArrayList<>())
+                .add(order.setGroup(group.id().value())
+                        .setAncestor(source.group().value())
                         .build());
     }
 
-    private static boolean isRevivedElsewhere(Group child, Copy copy) {
-        return !child.hosts().contains(copy.holder())
+    private static boolean isRevivedElsewhere(Group group, Copy copy) {
+        return !group.hosts().contains(copy.holder())
                 && Era.of(copy.end().index()).number()
-                        > Era.of(child.votersIndex()).number();
+                        > Era.of(group.votersIndex()).number();
     }
 
     private void noteSplitsOf(Copy copy) {
