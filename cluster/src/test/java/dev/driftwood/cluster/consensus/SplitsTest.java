@@ -251,6 +251,49 @@ class SplitsTest {
         assertEveryKeyRisesTo(2);
     }
 
+    @Test
+    void aChildIsNotRevivedEmptyBesideAParentThatHasKeptItsMajority() throws Exception {
+        splitWhileCSleepsAndBeginAMove();
+        outsider.holdsItsFiles = true;
+        cluster.settle();
+        List.of(a, b, outsider).forEach(Node::stop);
+        c.start();
+        cluster.publish();
+
+        assertThat(reviveFromC()).containsExactly(CHILD);
+
+        assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
+    }
+
+    /** A reader keeps the parent from closing, so the first call stops while the node seems not to have it. */
+    @Test
+    void aSecondRevivalDoesNotFindTheChildEmptyWhileTheFirstHasItsParentClosed() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        List.of(a, b).forEach(Node::stop);
+        c.start();
+        cluster.publish();
+        Set<String> gone = Set.of(a.id().name(), b.id().name());
+        c.groups().witnesses().giveUpOn(Set.of(a.id(), b.id()));
+        until(() -> c.replica().isPresent() && c.replica(CHILD).isPresent());
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            var first = c.replica().orElseThrow().read(Tallies.ID, (_, _) -> {
+                var call = threads.submit(() -> c.groups().revive(gone, Deadline.after(PATIENCE)));
+                until(() -> c.replica().isEmpty());
+                assertThatThrownBy(() -> c.groups().revive(gone, Deadline.after(Duration.ofSeconds(5))))
+                        .isInstanceOf(NotApplied.class);
+                return call;
+            });
+            first.get();
+        }
+
+        assertEveryKeyRisesTo(2);
+    }
+
     private static String keyIn(HashRange range) {
         return KEYS.stream()
                 .filter(key -> range.contains(KeyHash.of(key)))

@@ -1,9 +1,7 @@
 package dev.driftwood.cluster.consensus.replica;
 
-import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.Era;
 import dev.driftwood.cluster.consensus.NotApplied;
-import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.replica.Survivors.Copy;
 import dev.driftwood.cluster.consensus.state.Lineage;
@@ -13,7 +11,6 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
-import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Shard;
 import dev.driftwood.cluster.map.ShardId;
 import java.util.ArrayList;
@@ -95,7 +92,7 @@ final class EmptyGroups {
         var copies = new ArrayList<>(survivors.copiesOf(parent.id(), gone.leftOf(parent.hosts())));
         copies.forEach(this::noteSplitsOf);
         List<Group> children = copies.stream()
-                .flatMap(this::descendantsIn)
+                .flatMap(copy -> copy.descendantsIn(map))
                 .distinct()
                 .flatMap(child -> map.group(child).stream())
                 .filter(child -> gone.leaveAMinorityOf(child.voters()))
@@ -125,7 +122,7 @@ final class EmptyGroups {
     /** A nearer ancestor has a higher number, and was split off later than the further one's copy ends. */
     private void orderFromAncestor(Group child, List<Copy> copies) {
         Copy best = copies.stream()
-                .filter(copy -> descendantsIn(copy).anyMatch(child.id()::equals))
+                .filter(copy -> copy.descendantsIn(map).anyMatch(child.id()::equals))
                 .max(Comparator.<Copy>comparingInt(copy -> copy.group().value())
                         .thenComparing(Survivors.byMeritFor(child)))
                 .orElseThrow();
@@ -155,18 +152,5 @@ final class EmptyGroups {
                                 split.child(), List.copyOf(split.founders().voters())));
             }
         }
-    }
-
-    /** The other shards whose keys the copy still has. */
-    private Stream<ShardId> descendantsIn(Copy copy) {
-        var context = new Context(
-                copy.group(), copy.end().index(), Roster.UNKNOWN, copy.lineage().range());
-        return Stream.concat(
-                        MissedSplit.unknownTo(context, map).map(MissedSplit::range).stream(),
-                        copy.lineage().pending().map(Split::range).stream())
-                .filter(_ -> !copy.isEmpty())
-                .flatMap(range -> map.shards().stream().filter(shard -> range.contains(new KeyHash(shard.firstHash()))))
-                .map(Shard::id)
-                .filter(shard -> !shard.equals(copy.group()));
     }
 }

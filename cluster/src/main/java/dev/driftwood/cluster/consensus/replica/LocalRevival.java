@@ -12,6 +12,7 @@ import dev.driftwood.cluster.consensus.wire.FromAncestor;
 import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.consensus.wire.Revived;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.ShardId;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -116,10 +118,27 @@ final class LocalRevival {
             }
         }
         for (LocalReplica replica : heirs) {
-            replicas.revive(replica, present, deadline);
+            revive(replica, present);
             revived.add(replica.group());
         }
         return !heirs.isEmpty();
+    }
+
+    /** An empty child's keys may be in an ancestor here that is not revived, and has yet to catch up. The nearest has the highest number. */
+    private void revive(LocalReplica replica, Era present) throws CallFailed, IOException, NotApplied {
+        ClusterMap map = host.maps().current();
+        Optional<LocalReplica> ancestor = replicas.all().stream()
+                .filter(other -> isEmpty(replica) && !other.isDamaged())
+                .filter(other -> new Survivors.Copy(
+                                other.group(), host.self(), other.raft().end(), other.lineage())
+                        .descendantsIn(map)
+                        .anyMatch(replica.group()::equals))
+                .max(Comparator.comparingInt(other -> other.group().value()));
+        if (ancestor.isPresent() && replica.group() instanceof ShardId child) {
+            replicas.reviveFromAncestor(child, map.rangeOf(child).orElseThrow(), ancestor.get(), present);
+        } else {
+            replicas.revive(replica, present, deadline);
+        }
     }
 
     /**

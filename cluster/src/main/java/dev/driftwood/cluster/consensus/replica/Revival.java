@@ -13,9 +13,11 @@ import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Rpc;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -45,11 +48,26 @@ public record Revival(ReplicaHost host, Replicas replicas) {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(8);
 
     public void serve() {
-        host.transport()
-                .serve(RPC, (request, caller) -> new LocalRevival(host, replicas, request, caller.deadline()).run());
+        var turn = new Semaphore(1);
+        host.transport().serve(RPC, (request, caller) -> reviveInTurn(turn, request, caller.deadline()));
         GoneNodes.serve(host);
         Survivors.serve(host, replicas);
         retiredCopies().serve();
+    }
+
+    /** A replica is closed while it is revived, and a second call would take it for one that this node does not have. */
+    private Revived reviveInTurn(Semaphore turn, Revive request, Deadline deadline)
+            throws CallFailed, IOException, NotApplied {
+        while (!turn.tryAcquire()) {
+            if (!deadline.pause(SEARCH_INTERVAL)) {
+                throw new NotApplied("another revival is under way here");
+            }
+        }
+        try {
+            return new LocalRevival(host, replicas, request, deadline).run();
+        } finally {
+            turn.release();
+        }
     }
 
     /** See {@link dev.driftwood.cluster.consensus.Groups#revive}. */

@@ -1,7 +1,10 @@
 package dev.driftwood.cluster.consensus.replica;
 
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.NotApplied;
+import dev.driftwood.cluster.consensus.Roster;
+import dev.driftwood.cluster.consensus.Split;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.state.Lineage;
 import dev.driftwood.cluster.consensus.wire.Remains;
@@ -14,7 +17,10 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Shard;
+import dev.driftwood.cluster.map.ShardId;
 import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
@@ -44,6 +50,19 @@ record Survivors(ReplicaHost host, GoneNodes gone) {
     record Copy(GroupId group, NodeId holder, LogPosition end, Lineage lineage) {
         boolean isEmpty() {
             return end.index() < 0;
+        }
+
+        /** The other shards whose keys the copy still has. */
+        Stream<ShardId> descendantsIn(ClusterMap map) {
+            var context = new Context(group, end.index(), Roster.UNKNOWN, lineage.range());
+            return Stream.concat(
+                            MissedSplit.unknownTo(context, map).map(MissedSplit::range).stream(),
+                            lineage.pending().map(Split::range).stream())
+                    .filter(_ -> !isEmpty())
+                    .flatMap(range ->
+                            map.shards().stream().filter(shard -> range.contains(new KeyHash(shard.firstHash()))))
+                    .map(Shard::id)
+                    .filter(shard -> !shard.equals(group));
         }
     }
 

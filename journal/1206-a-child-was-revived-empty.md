@@ -1,0 +1,22 @@
+# A child was revived empty, on the node that had its keys
+
+## How it showed
+
+A tester of the operator's tools found two ways on real nodes, with a survivor that had slept through a split. If it had also missed a move, 29 of 152 objects got 404 after `revive`.
+And if two calls of `revive` overlapped while its disk was slow, 17 of 300 did.
+
+## Cause
+
+An empty replica is revived last, on the assumption that a parent with its keys has been revived and has split by then. But the parent may have been [passed over](1204-a-survivor-that-had-missed-a-move-was-not-revived.md), or be closed by the other call.
+
+## Fix
+
+An empty child is revived from any ancestor on its node that still has its keys. And a node runs one revival at a time.
+
+## Test
+
+Two in `SplitsTest`, one for each way, were seen to fail without the fix.
+
+## Cost
+
+A second call waits for the first. If the parent has kept its majority, its leader may replace the sleeper's copy before anybody runs `revive`, and the child then has no copy left.
