@@ -19,3 +19,8 @@ It also asks that no group has a replica on a node that should hold none. `drift
 ## Cost
 
 The change of role is not refused, since the node must run to serve what it holds. Until the cluster is settled, it counts as a storage node for what may be switched off.
+
+## What is still open
+
+A later fixer looked at refusing it, by reading only. A node tells the map of its role, rack and address in one command, so a refusal would also keep a new address out of the map.
+Taking only a part of that command would leave a node that runs as a compute node listed as a storage node, and the status would hide that again. Nothing was changed.

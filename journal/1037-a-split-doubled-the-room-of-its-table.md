@@ -26,3 +26,5 @@ Between the rewriting of its two halves, a table still takes up to one and a hal
 
 A tester split shards of real nodes nine times under load, with pauses and kills. The objects were inline, shared, files and appended to. Eight slow downloads, half of them of replaced versions, spanned the first splits and came out whole.
 Once the replaced versions had expired, about 3,900 keys and 834 appended lines were as they should be. Full disks were not tried.
+
+A later fixer looked at refusing a split without room, by reading only. A cluster whose disks stay too full for it would then never be settled, since a split is always due, and operators wait for that. Nothing was changed.

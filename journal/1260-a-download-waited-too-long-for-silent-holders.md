@@ -22,3 +22,7 @@ Two in `ReadingTest` took over 10 s without the fix: holders that are cut off to
 ## Cost
 
 A download that waits 5 to 10 s for a shared chunk now asks its shard once, and is broken off if that does not answer within a second. Before, that happened only after 10 s.
+
+## What was tried against it
+
+Its author began 14 downloads of 8 MiB through a link of 16 Mbit/s, once. Eight got 503 before their first byte. The six that began took 13 to 32 s, and all came out whole.

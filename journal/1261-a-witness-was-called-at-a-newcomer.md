@@ -14,7 +14,7 @@ The caller now names the member. If another has answered at its listed address, 
 
 ## Test
 
-The third test of `NewAddressTest` was expected to fail, and now passes.
+The newcomer's test in `NewAddressTest` was expected to fail, and now passes. So does the tester's case on real nodes.
 
 ## Cost
 

@@ -18,6 +18,7 @@ An image of the whole file system cannot be told from the original, so with one 
 ## Test
 
 `CopiedFoldersTest.anEmptyDiskInThePlaceOfItsWitnessDoesNotClearACopy` was seen to fail without the fix. `WitnessLimitsTest` has the image, and is expected to fail.
+The tester's three nodes now answered 503 for the 90 s that we watched, and served again once the two were named to `revive`.
 
 ## Cost
 
