@@ -15,7 +15,8 @@ An empty child is revived from any ancestor on its node that still has its keys.
 
 ## Test
 
-Two in `SplitsTest`, one for each way, were seen to fail without the fix.
+Two in `SplitsTest`, one for each way, were seen to fail without the fix. The first failed once with it too: `revive` said that the child had no leader.
+By reading, its empty replica had not been made yet, so a revival now makes it itself.
 
 ## Cost
 

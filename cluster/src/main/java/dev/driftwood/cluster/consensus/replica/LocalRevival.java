@@ -106,6 +106,12 @@ final class LocalRevival {
                 throw new NotApplied("a revived shard has yet to finish a split");
             }
         }
+        for (Group group : host.maps().current().groupsOn(host.self())) {
+            // On a disk that has only just been cleared, the upkeep may not have made it yet.
+            if (group.isChild() && group.voters().contains(host.self())) {
+                replicas.create(group.id());
+            }
+        }
         reviveEach(LocalRevival::isEmpty, present);
     }
 
