@@ -262,6 +262,18 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1127](1127-a-nearly-full-disk-took-no-small-state.md) | A nearly full disk took no small state |
 | [1140](1140-a-revived-node-waits-after-a-restart.md) | A revived node waits after a restart, and `trust` does not end that |
 | [692](692-a-revival-took-a-neighbour-for-a-child.md) | A revival took a neighbour for a child, and stranded half a shard |
+| [1200](1200-a-revival-kept-only-one-half-of-a-split.md) | A revival kept the newest writes of only one half of a split |
+| [1201](1201-revive-succeeded-and-left-a-group-down.md) | `revive` succeeded and left a group down |
+| [1202](1202-trust-did-not-help-a-sole-survivor.md) | `trust` did not help a revived node that had restarted alone |
+| [1203](1203-a-restore-undid-a-split.md) | After a restore, a shard that was split off later stayed down (mended for splits, open for moves) |
+| [1204](1204-a-survivor-that-had-missed-a-move-was-not-revived.md) | A survivor that had missed a move was not revived, and a restored one used versions twice |
+| [1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) | A shard was revived empty, and a former holder then deleted its last copy |
+| [1206](1206-a-child-was-revived-empty.md) | A child was revived empty, on the node that had its keys |
+| [1261](1261-a-witness-was-called-at-a-newcomer.md) | Calls to a moved witness reached the newcomer at its old address |
+| [1262](1262-a-kill-hid-that-a-node-had-been-a-compute-node.md) | A kill hid that a node had been a compute node |
+| [1264](1264-a-shard-without-a-leader-was-not-an-outage.md) | A shard without a leader did not count as an outage |
+| [1265](1265-the-status-gave-no-reason.md) | The status was "not settled" and gave no reason |
+| [1266](1266-an-empty-disk-cleared-a-restored-folder.md) | An empty disk at its peer cleared a restored folder |
 
 ### Continuations, files and the sandbox
 
@@ -314,14 +326,17 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [659](659-a-failures-last-write-kept-a-database-locked.md) | A failure whose last write shared its commit kept a database locked |
 | [660](660-a-journal-that-stays-failed-sqlite.md) | A journal that stays made SQLite fail between two transactions |
 | [661](661-text-that-tasks-printed-was-garbled.md) | Text that tasks printed was garbled |
-| [662](662-a-file-took-the-name-of-a-folder.md) | A file took the name of a folder (mostly mended) |
-| [665](665-a-new-database-stays-locked.md) | A failure in a new database's first transaction can leave it locked (open) |
+| [662](662-a-file-took-the-name-of-a-folder.md) | A file took the name of a folder |
+| [665](665-a-new-database-stays-locked.md) | A failure in a new database's first transaction can leave it locked (mended in entry 1223) |
 | [1020](1020-the-sdk-could-not-create-objects-from-the-version-it-opened.md) | The SDK could not create objects from the version that it had opened |
 | [1021](1021-an-object-beside-a-folder-could-not-be-replaced.md) | An object beside a folder of its name could not be replaced by a rename |
 | [1045](1045-a-locked-out-reader-failed-the-holder.md) | A reader that was locked out of a new database failed the lock's holder |
 | [1120](1120-what-tasks-read-again-did-not-count.md) | What tasks read again did not count |
 | [1121](1121-a-conditional-write-failed-the-run-instead-of-returning-false.md) | A conditional write failed the run instead of returning false |
 | [1135](1135-a-refusal-hid-an-outdated-read-of-another-object.md) | A refusal hid an outdated read of another object |
+| [1222](1222-a-file-and-a-folder-raced-for-one-name.md) | A file and a folder raced for one name, and both got it |
+| [1223](1223-a-new-database-is-known-by-its-program.md) | A new database stayed locked after a failure |
+| [1224](1224-two-remainders-of-refused-writes.md) | Two remainders of refused writes had no test (open) |
 
 ### Buckets, the gateway and the clients
 
@@ -392,6 +407,16 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1101](1101-an-authority-without-its-serials-made-an-empty-list.md) | An authority without its serials made an empty list of revocations |
 | [1110](1110-resent-copies-got-their-errors-in-turn.md) | Resent copies got their errors in turn |
 | [691](691-a-download-asked-silent-holders-twice.md) | A download asked its silent holders twice |
+| [1240](1240-a-copy-onto-itself-undid-writes.md) | A copy onto itself undid confirmed writes |
+| [1243](1243-listings-repeated-what-xml-cannot-hold.md) | Listings repeated parameters that XML cannot hold |
+| [1244](1244-a-crash-left-an-authority-unusable.md) | A crash in `driftwood certs` left a folder that it refused |
+| [1245](1245-long-copies-outlasted-their-clients.md) | Long copies and completions outlasted their clients (mended for the AWS SDKs) |
+| [1246](1246-a-move-onto-itself-deleted-the-object.md) | A move to where an object already was deleted it |
+| [1248](1248-revoked-certificates-stayed-valid.md) | `certs --revoke` reported certificates as revoked that were not |
+| [1260](1260-a-download-waited-too-long-for-silent-holders.md) | A download waited too long for silent holders |
+| [1300](1300-an-append-kept-a-stale-digest.md) | After an append, s3cmd and rclone believed a stale digest |
+| [1301](1301-an-upload-was-sent-again-for-ever.md) | A slow upload was sent again for ever |
+| [1302](1302-each-step-of-a-write-had-its-own-time.md) | A put or a copy got its error after 14 s |
 
 ### Invocations, triggers and admission
 
@@ -441,6 +466,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [880](880-thirty-long-writers-all-timed-out.md) | Thirty calls of 200 writes were all accepted, and all timed out half done |
 | [990](990-an-outage-could-stop-collection-for-ever.md) | An outage, or what looked like one, could stop collection for ever |
 | [1046](1046-a-changed-prefix-lost-events.md) | Changing a trigger's prefix during a cut lost events |
+| [1220](1220-one-wrong-clock-lost-a-triggers-events.md) | One wrong clock lost a trigger's events (mostly mended) |
+| [1221](1221-former-prefixes-were-dropped-silently.md) | A trigger's former prefixes were dropped silently |
 
 ### Slow disks, slow nodes and restarts
 
@@ -469,6 +496,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [982](982-recovered-disks-still-failed-invocations.md) | Invocations that had written were failed for disks that had recovered (partly mended) |
 | [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
 | [1081](1081-a-slow-candidate-was-never-elected.md) | A shard with one sound and two slow disks elected no leader (partly mended) |
+| [1263](1263-a-sound-candidate-never-waited-for-a-slow-vote.md) | A sound candidate never waited for a slow disk's vote |
 
 ### Memory and disk space
 
@@ -540,6 +568,9 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1071](1071-the-largest-animations-ran-out-of-memory.md) | The largest animations ran out of memory |
 | [1080](1080-joined-flacs-and-chained-oggs.md) | Joined FLACs gave the wrong sound, and a chained Ogg the wrong length (mended but for a rare case) |
 | [1111](1111-a-seek-near-a-chains-join-gave-the-wrong-sound.md) | A seek near a chained Ogg's join gave the wrong sound |
+| [1241](1241-a-join-in-silence-passed-unnoticed.md) | A join in long silence passed unnoticed (mended but for large files) |
+| [1242](1242-a-pngs-code-points-were-ignored.md) | A PNG's `cICP` chunk was ignored |
+| [1247](1247-a-false-list-of-fragments-got-a-clip-refused.md) | A whole MP4 whose sound begins late was called truncated |
 
 ### The checks themselves
 
