@@ -55,7 +55,9 @@ public enum FormatVersion {
             "6d87a5d58793",
             "Children in the map, tags of segments, fingerprints of keys, former prefixes, what tasks read, and more in roll calls and revivals"),
     V36("40fda33e3dd6", "The ranges that tasks read, and refused writes of outdated versions"),
-    V37("a1165cfcdcec", "A clock in replies, claims of names, former holders in revivals, and appends that drop digests"),
+    V37(
+            "a1165cfcdcec",
+            "A clock in replies, claims of names, former holders in revivals, and appends that drop digests"),
     ;
 
     private final String fingerprint;
