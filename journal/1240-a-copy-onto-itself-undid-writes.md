@@ -19,3 +19,10 @@ Nine of the twelve cases of `SelfCopyTest` failed without the fix.
 ## Cost
 
 The metadata of an object that changes more often than it can be copied cannot be changed.
+
+## What was tried against it
+
+A second tester reran the case, and nothing was undone. Four clients then copied a log onto itself while two appended to it: each of 122 lines was there once, and 61 of 212 copies got 503.
+A put and a delete in the middle of such a copy that took over 20 s both stood.
+
+A copy *in parts* onto its source still undoes a put that comes before its completion. Those are several requests, and the last has no condition. The AWS CLI and boto3 copy so from 8 MiB.

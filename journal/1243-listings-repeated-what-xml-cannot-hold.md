@@ -19,3 +19,7 @@ The six cases of `ListingsTest` failed without the fix.
 ## Cost
 
 None.
+
+## What was tried against it
+
+A second tester parsed the replies to 113 listings, most of them with a control character or U+FFFF in a prefix, delimiter, marker or token. All were well formed.

@@ -24,3 +24,10 @@ looks whole. The SDK for JavaScript looks only at the first 3000 bytes, so an er
 ## Cost
 
 Such a reply has no `ETag` or version in its headers, and metrics count it as 200 even if it ends in an error. An SDK may retry a late error that is final.
+
+## What was tried against it
+
+A second tester ran copies and completions on slow disks with the AWS CLI, the SDK for JavaScript, and versions 1 and 2 of that for Java. Midway, two of three holders were paused, or the gateway was killed.
+No client took a failure for a success, and no move lost its source. Nor did botocore 1.29, rclone, s3cmd or curl.
+
+Version 2 for Java does not send a call again if its reply breaks off after the 200. It throws "Could not parse XML response". `EarlyReplyTest` does not go through `Router`, so no test would notice if that stopped using the mechanism.

@@ -19,3 +19,10 @@ Without `x-amz-metadata-directive: REPLACE`, a copy onto itself gets 400. A tool
 ## Cost
 
 Such a copy can no longer be used to make a new version.
+
+## What was tried against it
+
+A second tester reran the seven moves, and each kept its object. `s3cmd modify`, `rclone touch` and `aws s3 cp --metadata` still work. These moves onto themselves still delete: `aws s3 mv --recursive` of 9 MiB or with `--metadata`,
+`s3cmd mv` with `-m` or `--add-header`, and `rclone moveto` between two names for one cluster.
+
+`rclone settier STANDARD` and `aws s3 cp --storage-class STANDARD` of an object onto itself now get 400. They would change nothing, since there is no other class.

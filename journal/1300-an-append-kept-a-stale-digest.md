@@ -19,3 +19,7 @@ An append drops `x-amz-meta-md5chksum`, and the `md5` among s3cmd's attributes.
 ## Cost
 
 The store now knows two tools' names for a digest. A digest under any other name still goes stale. It changes what a logged append does, so it is part of a new format.
+
+## What was tried against it
+
+A second tester reran the case: s3cmd and rclone moved the right bytes. The test failed with the fix taken out.

@@ -20,3 +20,7 @@ After three sends the upload fails with 503, and names the setting.
 ## Cost
 
 An upload that is paused for longer than `store.upload_life` three times now fails.
+
+## What was tried against it
+
+A second tester reran the case, and got 503 after three sends and 48 s. The test failed with the bound raised.

@@ -19,3 +19,7 @@ They share one deadline. The write has at least 2 s, so that a shard which retur
 ## Cost
 
 A write that has waited 5 s for its shard now fails sooner if the shard is still slow. Completing a multipart upload still has its own time for finding the parts.
+
+## What was tried against it
+
+A second tester reran the case, and the slowest error of a put or a copy took 8.6 s. Of eight copies of a part to slow disks, five got 503, both before and after the change.
