@@ -26,3 +26,8 @@ On nine processes, the author set the writer's clock an hour ahead, then the rep
 ## Cost
 
 Seven more bytes in each reply and in each unmatched write, so the protocol has changed. A node keeps one number for each peer that it has called in the last day.
+
+## What was tried against it
+
+A tester set all nine clocks 60 s ahead. Correcting them before a cut lost nothing. Correcting them during it lost events, which this fix had caused: see [entry 1310](1310-corrected-clocks-lost-a-triggers-events.md).
+The tester added `TransportTest.aReplyTellsTheCallerItsSendersTime`. Only runs by hand show that a writer uses that clock.

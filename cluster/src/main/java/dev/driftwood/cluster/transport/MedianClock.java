@@ -13,6 +13,9 @@ import java.util.stream.LongStream;
 /**
  * The time by most of the wall clocks that this node has heard of, its own among them. Every reply carries its sender's. Each is
  * kept running by the monotonic clock, so a node that is cut off still knows what the others' clocks say. Thread-safe.
+ *
+ * <p>Those may have been corrected since. So where this node's clock and the one that it heard last are both on one side of the
+ * median, the bound on that side widens to the nearer of the two. One wrong clock alone widens nothing.
  */
 public final class MedianClock {
     /** A slower reply says too little about when it was sent. */
@@ -34,6 +37,9 @@ public final class MedianClock {
             .executor(Runnable::run)
             .build();
 
+    /** The offset of the peer that was heard last. */
+    private volatile long lastOffsetMillis;
+
     MedianClock(InstantSource own, LongSupplier nanoTime) {
         this.own = own;
         this.nanoTime = nanoTime;
@@ -42,13 +48,13 @@ public final class MedianClock {
     /** Of an even number of clocks, it goes by the earlier of the two in the middle. */
     public Instant earliest() {
         long[] millis = readings();
-        return Instant.ofEpochMilli(millis[(millis.length - 1) / 2]);
+        return Instant.ofEpochMilli(Math.min(millis[(millis.length - 1) / 2], Math.max(own.millis(), lastHeard())));
     }
 
     /** The same, by the later of those. */
     public Instant latest() {
         long[] millis = readings();
-        return Instant.ofEpochMilli(millis[millis.length / 2]);
+        return Instant.ofEpochMilli(Math.max(millis[millis.length / 2], Math.min(own.millis(), lastHeard())));
     }
 
     void heard(NodeId peer, long wallMillis, long askedAtNanos, long repliedAtNanos) {
@@ -60,6 +66,13 @@ public final class MedianClock {
         if (known == null || Math.abs(offset - known) > PRECISION_MILLIS) {
             offsetMillis.put(peer, offset);
         }
+        if (Math.abs(offset - lastOffsetMillis) > PRECISION_MILLIS) {
+            lastOffsetMillis = offset;
+        }
+    }
+
+    private long lastHeard() {
+        return TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong()) + lastOffsetMillis;
     }
 
     private long[] readings() {

@@ -6,6 +6,7 @@ import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,24 @@ class MedianClockTest {
         hear("a", 0);
 
         assertThat(clock.latest()).isEqualTo(now());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {HOUR, -HOUR})
+    void clocksThatAreCorrectedDuringACutAreNotOutvotedByThoseThatCannotBeHeard(int errorSeconds) {
+        List.of("a", "b", "c", "near").forEach(peer -> hear(peer, errorSeconds));
+        hear("near", 0);
+
+        assertThat(now()).isBetween(clock.earliest(), clock.latest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {HOUR, -HOUR})
+    void aWrongClockIsOutvotedThoughItWasHeardLast(int errorSeconds) {
+        hear("a", 0);
+        hear("b", errorSeconds);
+
+        assertThat(clock.earliest()).isEqualTo(clock.latest()).isEqualTo(now());
     }
 
     @Test
