@@ -21,3 +21,7 @@ On nine processes, the last two of 17 changes to prefixes of 1 KB got 503 during
 ## Cost
 
 One change of a prefix in several hundred, or one in 15 with the longest prefixes, needs every shard.
+
+## What was tried against it
+
+With one of three nodes dead, a tester changed a prefix of 1 KB 18 times, and wrote under the new and the old one each time. Every change succeeded, each write under the new prefix was acted on once, and none under the old.

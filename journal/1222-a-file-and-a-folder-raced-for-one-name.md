@@ -22,3 +22,8 @@ The author ran 560 such races on three processes, and killed two of those in tur
 
 One more look-up for each folder that is made and each exclusive file that is saved, and so for each SQLite transaction. It goes to a shard that the call needed already. The continuation's format has changed.
 In a close race both can lose. A loser's writes list its object and that object's deletion, and others can see the object in between.
+
+## What was tried against it
+
+A tester had six clients take two locks in loops, with `mkdir` and with open and closed `O_EXCL` files, while each of three nodes was killed in turn. None of 458 holders overlapped another, and no lock was left.
+Another 255 calls failed as `conflict` and two gave up, none having written under the lock. Without faults, 120 calls of `mkdir -p`, six at a time on one path, all succeeded.

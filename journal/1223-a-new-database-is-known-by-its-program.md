@@ -23,3 +23,8 @@ On three processes, SQLite locked a new database, saved another, and ran out of 
 ## Cost
 
 A node searches a function's image once, at the first such read. A program that has SQLite in it, and makes that very read of an empty file of its own, loses the lock `NAME.lock` of that file at a failure.
+
+## What was tried against it
+
+A tester had five clients contend for 33 new databases while each of three nodes was killed in turn. One client always ran out of memory in mid-transaction. No lock was left, and the databases held exactly the 148 rows that had been confirmed.
+None of those calls saved another file under the lock.
