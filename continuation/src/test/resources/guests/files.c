@@ -226,6 +226,13 @@ static void append_after_a_stale_size(void) {
   CHECK(dprintf(log, "this is at %d", offset) > 0 && close(log) == 0 && rmdir("/b/lock") == 0);
 }
 
+static void claim_a_name_that_was_seen_empty(void) {
+  put("/b/first", "first");
+  CHECK(open("/b/out", O_RDONLY | O_CREAT) >= 0 && mkdir("/b/folder", 0777) == 0 && stat("/b/out", &facts) == 0);
+  CHECK(unlink("/b/out") == 0 && open("/b/out", O_RDONLY | O_CREAT | O_EXCL) >= 0);
+  CHECK(rename("/b/first", "/b/second") == 0 && rmdir("/b/folder") == 0);
+}
+
 static void edit_after_a_stale_read_and_a_fresh_one(void) {
   char byte, all[20];
   int reader = open("/b/data", O_RDONLY);
@@ -912,7 +919,7 @@ int main(int argc, char **argv) {
                CASE(fail_after_a_report_of_a_database), CASE(print_across_tasks), CASE(take_a_folders_name), CASE(reuse_a_journal),
                CASE(fail_after_a_report_of_a_new_database), CASE(cut_into_new_objects), CASE(cut_and_remove_the_first_name), CASE(replace_an_object_that_hides_a_folder),
                CASE(scratch), CASE(scratch_from_the_root), CASE(fill_scratch), CASE(prefixes), CASE(inputs),
-               CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file),
+               CASE(claim_by_a_folder), CASE(claim_by_an_open_file), CASE(claim_by_a_closed_file), CASE(claim_a_name_that_was_seen_empty),
                CASE(lock_by_folder), CASE(lock_by_file), CASE(edit_in_place), CASE(calls_on_descriptors),
                CASE(calls_on_paths), CASE(calls_on_the_process)};
   if (argc > 2 && strcmp(argv[1], "look_around") == 0) return look_around(argv + 2), 0;

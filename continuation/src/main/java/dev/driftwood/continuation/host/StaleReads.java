@@ -129,8 +129,13 @@ final class StaleReads {
         return WriteBehind.conflict(staleKey, "changed");
     }
 
+    /** The key has just been found missing. That checks a suspect which says the same, and a later look would find the lock itself. */
     void noteLockTaken(String key) {
         isLocking |= NAME_OF_A_LOCK.matcher(key).find();
+        Suspect own = suspects.get(key);
+        if (own != null && own.getVersion() == 0) {
+            remove(own);
+        }
         forgetChecked();
     }
 

@@ -71,6 +71,16 @@ class ConcurrentFilesTest {
     }
 
     @Test
+    void notEvenWithAFileThatItCreatesExclusivelyAfterItHasUnlinkedAnUnsavedOne() {
+        objects.createBucket("b");
+        Inputs inputs = Runs.inputs("{\"argv\": [\"files\", \"claim_a_name_that_was_seen_empty\"]}");
+
+        assertThat(Runs.interleaved(FILES, inputs, 1, objects, new Random(0)))
+                .containsExactly(new Outcome.Succeeded("", ""));
+        assertThat(textOf("b/second")).isEqualTo("first");
+    }
+
+    @Test
     void randomCallsBesideAnotherWriterHaveTheSameEffectsWhetherOrNotTheyMove() {
         for (int seed = 0; seed < SEEDS; seed++) {
             assertThat(randomCalls(seed, true)).as("seed %d", seed).isEqualTo(randomCalls(seed, false));

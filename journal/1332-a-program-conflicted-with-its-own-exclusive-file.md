@@ -1,0 +1,22 @@
+# A program conflicted with a file that it had created itself
+
+## How it showed
+
+A tester of clients ran random programs alone, and compared them with Linux. One of 300 failed with `conflict`. It created a file, made a folder, looked at the file, unlinked it, created it with `O_EXCL`, and went on.
+
+## Cause
+
+The folder counts as a lock, so "this key is missing" was noted, to be checked before the next change to the store. Unlinking the unsaved file changed nothing there, and an exclusive file is created without that check.
+When the check came, it found the program's own file.
+
+## Fix
+
+Creating a name exclusively has just found it missing, so that counts as the check.
+
+## Test
+
+`ConcurrentFilesTest.notEvenWithAFileThatItCreatesExclusivelyAfterItHasUnlinkedAnUnsavedOne` failed without the fix. The tester's program now succeeds on a cluster.
+
+## Cost
+
+None.
