@@ -64,6 +64,7 @@ struct animation {
   WebPAnimEncoder *encoder;  // NULL until the first frame gives the size.
   WebPPicture shown;         // What the encoder was last given.
   int elapsed_ms;
+  bool has_alpha;
 };
 
 animation *animation_new(int quality, int plays) {
@@ -134,6 +135,7 @@ static void show(animation *self, picture *frame) {
 void animation_add(animation *self, picture *frame, int duration_ms) {
   if (self->encoder == NULL) self->encoder = WebPAnimEncoderNew(frame->width, frame->height, &self->options);
   if (self->encoder == NULL) dw_fail("memory_limit", "the animation needs too much memory");
+  self->has_alpha |= frame->layout == RGBA;
   show(self, frame);
   check_animation(WebPAnimEncoderAdd(self->encoder, &self->shown, self->elapsed_ms, &self->config), self);
   if (__builtin_add_overflow(self->elapsed_ms, duration_ms, &self->elapsed_ms)) {
@@ -151,6 +153,13 @@ static int count_frames(const WebPData *file) {
   return frames > 0 ? frames : 1;
 }
 
+// The encoder cuts transparent edges off each frame, and sets the flag only if what is left has alpha. Readers that go by
+// the flag would show the bare canvas as black.
+//   VP8X   flags (1) | ...   comes first, if there is more than pixels
+static void declare_alpha(buffer *file) {
+  if (memcmp(file->bytes + 12, "VP8X", 4) == 0) file->bytes[12 + 8] |= ALPHA_FLAG;
+}
+
 buffer animation_finish(animation *self, int *frames) {
   WebPData data = {0};
   check_animation(WebPAnimEncoderAdd(self->encoder, NULL, self->elapsed_ms, NULL), self);
@@ -158,9 +167,10 @@ buffer animation_finish(animation *self, int *frames) {
   *frames = count_frames(&data);
   WebPAnimEncoderDelete(self->encoder);
   WebPPictureFree(&self->shown);
-  free(self);
   buffer encoded = {0};
   buffer_append(&encoded, data.bytes, data.size);
   WebPDataClear(&data);
+  if (self->has_alpha) declare_alpha(&encoded);
+  free(self);
   return encoded;
 }

@@ -315,6 +315,19 @@ class PictureFormatsTest {
         thumbnail(source).assertLooksLike(halved("theirs0.png"));
     }
 
+    /** Each frame is cut down to the rectangle, so none holds a transparent pixel. */
+    @ParameterizedTest
+    @CsvSource({"none, true", "white, false"})
+    void anAnimationSaysWhetherItsCanvasShowsThrough(String canvas, boolean hasAlpha) {
+        bench.shell("convert -delay 50 -dispose background -size 16x16 xc:red xc:green -background " + canvas
+                + " -gravity center -extent 64x64 boxes.gif");
+        attempt("boxes.gif", "boxes.webp").printed();
+
+        var probed = bench.run("probe", "'source': 'b/boxes.webp'").result();
+        assertThat(probed.path("frames").asInt()).isEqualTo(2);
+        assertThat(probed.path("has_alpha").asBoolean()).isEqualTo(hasAlpha);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             s.heic      | heif-enc photo.png -o s.heic
