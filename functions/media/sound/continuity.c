@@ -37,6 +37,16 @@ static bool is_opus_header(const AVPacket *packet, const char *name) {
   return packet->size >= (int)strlen(name) && memcmp(packet->data, name, strlen(name)) == 0;
 }
 
+// As the demuxer does for a later stream that has a serial number of its own.
+static void keep_header(container *file, const AVPacket *packet) {
+  AVCodecParameters *codec = file->track->codecpar;
+  av_free(codec->extradata);
+  codec->extradata = av_mallocz(packet->size + AV_INPUT_BUFFER_PADDING_SIZE);
+  container_check(file, codec->extradata == NULL ? AVERROR(ENOMEM) : 0);
+  codec->extradata_size = packet->size;
+  memcpy(codec->extradata, packet->data, packet->size);
+}
+
 //   Opus's first header  "OpusHead" | version (1) | channels (1) | samples to drop at the start (2) | ...
 // If a later stream has the serial number of the first, the demuxer takes its headers for sound. No packet of sound begins as they do.
 static bool read_sound(container *file, AVPacket *packet) {
@@ -45,6 +55,7 @@ static bool read_sound(container *file, AVPacket *packet) {
   bool is_opus = file->track->codecpar->codec_id == AV_CODEC_ID_OPUS;
   if (!is_opus || !is_opus_header(packet, "OpusHead") || packet->size < DROPPED_AT + 2) return true;
   uint32_t dropped = little16(packet->data + DROPPED_AT);
+  keep_header(file, packet);
   do {
     if (!container_read(file, packet)) return false;
   } while (is_opus_header(packet, "OpusTags"));

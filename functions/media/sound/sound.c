@@ -93,11 +93,27 @@ static bool has_bare_frames(const sound *self) { return container_is(&self->file
 // After a seek, Ogg's demuxer drops the later streams of a chain, or mistakes their times. It follows them if it reads from the start.
 static bool must_rewind(const sound *self) { return self->has_sought && self->continuity.has_met_another_stream; }
 
+// Each Opus stream of a chain has a header of its own, which ends with its gain and how its channels are coded.
+static void follow_opus_header(sound *self) {
+  enum { GAIN_AT = 16 };
+  const AVCodecParameters *latest = self->file.track->codecpar;
+  int size = latest->extradata_size;
+  if (latest->codec_id != AV_CODEC_ID_OPUS || size <= GAIN_AT) return;
+  if (size == self->decoder->extradata_size &&
+      memcmp(latest->extradata + GAIN_AT, self->decoder->extradata + GAIN_AT, size - GAIN_AT) == 0) {
+    return;
+  }
+  avcodec_free_context(&self->decoder);
+  self->decoder = container_new_decoder(&self->file, find_decoder);
+  container_check(&self->file, avcodec_open2(self->decoder, NULL, NULL));
+}
+
 static bool read_packet(sound *self) {
   bool has_packet = has_bare_frames(self)              ? frames_read(&self->frames, &self->file, self->packet)
                     : container_is(&self->file, "ogg") ? continuity_read(&self->continuity, &self->file, self->packet)
                                                        : container_read(&self->file, self->packet);
   if (!has_packet || must_rewind(self)) return false;
+  if (container_is(&self->file, "ogg") && !self->has_sought) follow_opus_header(self);
   if (is_lost_to_zeros(&self->file, self->packet)) reader_fail_truncated(&self->file.source);
   // The pages of the header end at zero, wherever the sound begins.
   if (self->packet->pts == 0 && is_ogg_flac(self)) self->packet->pts = AV_NOPTS_VALUE;
@@ -116,7 +132,8 @@ static bool is_after_sound(sound *self) {
 static bool decode(sound *self) {
   int status;
   while ((status = avcodec_receive_frame(self->decoder, self->decoded)) == AVERROR(EAGAIN)) {
-    status = avcodec_send_packet(self->decoder, read_packet(self) ? self->packet : NULL);
+    bool has_packet = read_packet(self);  // It may replace the decoder.
+    status = avcodec_send_packet(self->decoder, has_packet ? self->packet : NULL);
     if (status < 0) break;
   }
   if (status == AVERROR_EOF || (status < 0 && is_after_sound(self))) return false;

@@ -323,6 +323,30 @@ class TranscodeTest {
         assertSoundsLike("out.mp3", "sweep.wav", startMs, 16_000 - startMs);
     }
 
+    /** With {@code +bitexact}, both have one serial number. Of the six channels, only the centre has the sound. */
+    @ParameterizedTest
+    @CsvSource({"1, 6, +bitexact", "1, 6, -bitexact", "6, 1, +bitexact", "6, 1, -bitexact"})
+    void andEachWithItsOwnChannels(int first, int second, String flags) {
+        bench.ffmpeg("-f lavfi -i 'aevalsrc=0.4*sin(2*PI*(200+9*t)*t):d=12:s=48000' sweep.wav");
+        bench.ffmpeg("-i sweep.wav -t 8 -ac %1$d -fflags %2$s first.opus -ss 8 -ac %3$d -fflags %2$s second.opus"
+                .formatted(first, flags, second));
+        bench.shell("cat first.opus second.opus >chain");
+
+        assertThat(transcode("chain", "'output': 'b/out.mp3', 'start_ms': 9000"))
+                .isEqualTo(3000);
+        double[] heard = listen("out.mp3", "anull");
+        double[] expected = listen("sweep.wav", "atrim=start=9");
+        assertThat(dot(heard, expected) / Math.sqrt(dot(heard, heard) * dot(expected, expected)))
+                .as("their correlation")
+                .isGreaterThan(0.95);
+    }
+
+    private static double dot(double[] one, double[] other) {
+        return IntStream.range(0, Math.min(one.length, other.length))
+                .mapToDouble(i -> one[i] * other[i])
+                .sum();
+    }
+
     @Test
     void adtsWhoseRateChangesIsAsLongWhereverItsExcerptBegins() {
         bench.ffmpeg("-i tune.wav -t 3 first.aac -t 6 -ar 22050 second.aac");

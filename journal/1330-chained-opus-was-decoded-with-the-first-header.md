@@ -1,0 +1,22 @@
+# Every Opus stream of a chain was decoded with the first one's header
+
+## How it showed
+
+A tester of [entry 1241](1241-a-join-in-silence-passed-unnoticed.md) joined a mono stream to one in 5.1. `transcode` succeeded, and gave only the front pair of the second, without the centre. The other order failed as `bad_media`,
+and a later stream's gain was ignored. If both had one serial number, all of these had been refused until that entry.
+
+## Cause
+
+The decoder was opened once. It learns the gain, and how channels are coded, only from the header that it is opened with.
+
+## Fix
+
+If a later header differs in those, the decoder is opened again with it. The output keeps the first stream's channels.
+
+## Test
+
+The four cases of `TranscodeTest.andEachWithItsOwnChannels` failed with the old modules. The gain was checked only by hand, on a cluster.
+
+## Cost
+
+What the old decoder still holds at such a join is dropped. Only its author has tried the fix.
