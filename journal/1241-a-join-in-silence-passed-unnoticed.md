@@ -28,3 +28,9 @@ In `TranscodeTest`, `andEvenIfTheNumbersOfTheirFramesSeemToBeInOrder`, `orThoseO
 ## Cost
 
 A seek in an Ogg, or in a FLAC that has digital silence, and `probe` of an Ogg now read up to 64 MiB of it, where they read 1 or 2 MiB.
+
+## What was tried against it
+
+Another tester ran three excerpts each of ten valid recordings and seven chains on a cluster. The recordings, among them FLACs with tiny frames, no length or long silence, were right.
+Opus streams with other channels or another gain were not: see [entry 1330](1330-chained-opus-was-decoded-with-the-first-header.md). Vorbis after Opus is refused, as before.
+Two FLACs with false headers, and two files that end in 70 MiB of the byte that is searched for, were each answered within 4 s.

@@ -19,3 +19,8 @@ Five of the eight cases of `PictureFormatsTest.butItsCodePointsComeFirst` failed
 ## Cost
 
 A colour transform for those pictures.
+
+## What was tried against it
+
+Another tester ran nine sets of code points on a cluster, each in seven kinds of PNG: grey, palette, RGB and alpha, with 8 or 16 bits. The kinds agreed with each other, and none was refused. PQ and HLG were not compared with another decoder.
+A million such chunks took 0.2 s, and a file that ends within one is `bad_media`.

@@ -19,3 +19,8 @@ Before a seek, we check that each list's last fragment begins with a box that a 
 ## Cost
 
 One more read for each seek in a clip with such lists. A clip whose list is false is read up to the excerpt, and `transcode` decodes its sound that far.
+
+## What was tried against it
+
+Another tester ran eight fragmented clips on a cluster. Five gave the right frames and sound. The other three have `global_sidx` without `default_base_moof`: FFmpeg cannot read them either, and they were refused before too.
+Lists that are too short for their fields did no harm. A forged clip with 20,000 lists before its first fragment used to pass, and now ends with `effect_limit` within 5 s.
