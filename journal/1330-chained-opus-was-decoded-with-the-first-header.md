@@ -19,4 +19,4 @@ The four cases of `TranscodeTest.andEachWithItsOwnChannels` failed with the old 
 
 ## Cost
 
-What the old decoder still holds at such a join is dropped. Only its author has tried the fix.
+What the old decoder still holds at such a join is dropped, but twenty streams of a second each still gave 20,000 ms. Only its author has tried the fix.

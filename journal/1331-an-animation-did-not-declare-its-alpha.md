@@ -18,4 +18,4 @@ The first case of `PictureFormatsTest.anAnimationSaysWhetherItsCanvasShowsThroug
 
 ## Cost
 
-None.
+`webpinfo` warns of a flag without alpha data in such a file, but finds no error.
