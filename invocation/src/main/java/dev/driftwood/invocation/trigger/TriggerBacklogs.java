@@ -83,7 +83,7 @@ public final class TriggerBacklogs {
             Trigger trigger,
             Optional<String> object,
             BiFunction<OutboxCommand.Builder, OutboxCommand.Failures, OutboxCommand.Builder> kind) {
-        Survey<Integer> survey = outboxes.survey(maps.current(), OutboxQuery.getDefaultInstance(), (shard, report) -> {
+        Survey<Integer> survey = outboxes.survey(maps.current(), OutboxQuery.getDefaultInstance(), (keys, report) -> {
             var chosen = OutboxCommand.Failures.newBuilder()
                     .setSubscription(trigger.id())
                     .setThroughSerial(report.getLastSerial())
@@ -91,7 +91,7 @@ public final class TriggerBacklogs {
                     .build();
             boolean hasFailures = report.getBacklogsList().stream()
                     .anyMatch(backlog -> backlog.getSubscription() == trigger.id() && backlog.getFailed() > 0);
-            return hasFailures ? outboxes.apply(shard, kind.apply(OutboxCommand.newBuilder(), chosen)) : 0;
+            return hasFailures ? outboxes.applyThroughout(keys, kind.apply(OutboxCommand.newBuilder(), chosen)) : 0;
         });
         return new Partial<>(survey.answers().stream().mapToInt(count -> count).sum(), survey.unreachableShards());
     }

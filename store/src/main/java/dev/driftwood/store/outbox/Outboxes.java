@@ -32,9 +32,9 @@ public record Outboxes(GroupCalls groups) {
     /** What the shards that answered came to, and how many did not. */
     public record Survey<T>(List<T> answers, int unreachableShards) {}
 
-    /** What to do with one shard's report. {@code shard} is the first of the hashes for which it speaks. */
+    /** What to do with one shard's report. It speaks for these {@code hashes}. */
     public interface Visitor<T> {
-        T visit(KeyHash shard, OutboxReport report) throws NotApplied, OutcomeUnknown;
+        T visit(HashRange hashes, OutboxReport report) throws NotApplied, OutcomeUnknown;
     }
 
     /** Proposes the command until it has nothing more to do, and returns how many events it changed. */
@@ -48,6 +48,22 @@ public record Outboxes(GroupCalls groups) {
             events += result.getEvents();
         } while (result.getMore());
         return events;
+    }
+
+    /**
+     * Applies it to the one shard that had these hashes, and to whatever has been split off that since. A shard's range only
+     * shrinks, so the command has covered the range that the shard reports afterwards.
+     */
+    public int applyThroughout(HashRange hashes, OutboxCommand.Builder command) throws NotApplied, OutcomeUnknown {
+        int events = 0;
+        for (var first = new KeyHash(hashes.first()); ; ) {
+            events += apply(first, command);
+            long last = ask(first, OutboxQuery.getDefaultInstance()).getLastHash();
+            if (last >= hashes.last()) {
+                return events;
+            }
+            first = new KeyHash(last + 1);
+        }
     }
 
     /** Asks every shard. Each says where its keys end, so none is missed even if the map has not heard of a split. */
@@ -64,10 +80,9 @@ public record Outboxes(GroupCalls groups) {
     private <T> boolean tryVisit(HashRange range, OutboxQuery query, Visitor<T> visitor, Queue<T> answers) {
         try {
             for (var first = new KeyHash(range.first()); ; ) {
-                OutboxReport report = OutboxView.parse(
-                        OutboxReport.parser(),
-                        groups.query(first, OutboxMachine.ID, query.toByteString(), Deadline.after(PATIENCE)));
-                answers.add(visitor.visit(first, report));
+                OutboxReport report = ask(first, query);
+                var hashes = new HashRange(first.value(), Math.min(report.getLastHash(), range.last()));
+                answers.add(visitor.visit(hashes, report));
                 if (report.getLastHash() >= range.last()) {
                     return true;
                 }
@@ -76,5 +91,11 @@ public record Outboxes(GroupCalls groups) {
         } catch (NotApplied | OutcomeUnknown _) {
             return false;
         }
+    }
+
+    private OutboxReport ask(KeyHash shard, OutboxQuery query) throws NotApplied {
+        return OutboxView.parse(
+                OutboxReport.parser(),
+                groups.query(shard, OutboxMachine.ID, query.toByteString(), Deadline.after(PATIENCE)));
     }
 }

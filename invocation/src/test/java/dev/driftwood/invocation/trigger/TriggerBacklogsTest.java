@@ -1,0 +1,92 @@
+package dev.driftwood.invocation.trigger;
+
+import static dev.driftwood.invocation.trigger.SimulatedShards.OBJECTS;
+import static dev.driftwood.invocation.trigger.SimulatedShards.OUTBOX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.balance.FirstMap;
+import dev.driftwood.cluster.consensus.GroupCalls;
+import dev.driftwood.cluster.consensus.MachineId;
+import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.MapCache;
+import dev.driftwood.cluster.map.Member;
+import dev.driftwood.cluster.map.Recipient;
+import dev.driftwood.cluster.map.Role;
+import dev.driftwood.cluster.transport.Address;
+import dev.driftwood.invocation.trigger.SimulatedShards.Shard;
+import dev.driftwood.store.object.Mutation;
+import dev.driftwood.store.object.ObjectName;
+import dev.driftwood.store.outbox.Outboxes;
+import dev.driftwood.store.shard.Commands;
+import dev.driftwood.store.wire.Applied;
+import dev.driftwood.store.wire.Command;
+import dev.driftwood.store.wire.OutboxCommand;
+import dev.driftwood.store.wire.OutboxReport;
+import dev.driftwood.store.wire.OutboxResult;
+import dev.driftwood.store.wire.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TriggerBacklogsTest {
+    private static final int FAILURES = 20;
+    private static final Trigger TRIGGER = new Trigger("t", 1, "box/", "f", "{}", Optional.empty(), Instant.EPOCH);
+
+    private final SimulatedShards shards = new SimulatedShards();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetryOrADiscardReachesTheHalvesThatAreSplitOffMeanwhile(boolean isRetry, @TempDir Path folder)
+            throws IOException {
+        var maps = new MapCache(folder);
+        var only = new Member(new NodeId("s0", 1), Role.STORAGE, "rack", new Address("machine", 1));
+        maps.offer(FirstMap.of(1, List.of(only), 1));
+        for (int serial = 1; serial <= FAILURES; serial++) {
+            failAnEvent(serial);
+        }
+        var backlogs = new TriggerBacklogs(new Outboxes(new SplitsBeforeCommands()), maps);
+
+        var changed = isRetry ? backlogs.retry(TRIGGER, Optional.empty()) : backlogs.discard(TRIGGER, Optional.empty());
+
+        assertThat(changed).isEqualTo(new TriggerBacklogs.Partial<>(FAILURES, 0));
+        assertThat(backlogs.failures(TRIGGER, FAILURES).value()).isEmpty();
+    }
+
+    private void failAnEvent(int serial) {
+        var append = new Mutation.Append(new ObjectName("box", "k" + serial), ByteString.copyFromUtf8("x"));
+        Write.Builder write = Commands.write(append, Instant.EPOCH);
+        write.getTicketBuilder().setNonce(serial);
+        write.getNotifyBuilder().addSubscriptions(TRIGGER.id());
+        Shard shard = shards.all().getFirst();
+        shard.apply(OBJECTS, Command.newBuilder().setWrite(write).build(), Applied.parser());
+        // The event takes one serial to wait, and another to fail.
+        var reject =
+                OutboxCommand.Reject.newBuilder().setSubscription(TRIGGER.id()).setSerial(2L * serial - 1);
+        shard.apply(OUTBOX, OutboxCommand.newBuilder().setReject(reject).build(), OutboxResult.parser());
+    }
+
+    /** Each of the first two commands finds that its shard has just split. */
+    private final class SplitsBeforeCommands implements GroupCalls {
+        @Override
+        public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+            if (shards.all().size() < 3) {
+                shards.split(shards.of(to));
+            }
+            return shards.of(to)
+                    .apply(OUTBOX, SimulatedShards.parse(OutboxCommand.parser(), command), OutboxResult.parser())
+                    .toByteString();
+        }
+
+        @Override
+        public ByteString query(Recipient to, MachineId machine, ByteString query, Deadline deadline) {
+            return shards.of(to).query(OUTBOX, query, OutboxReport.parser()).toByteString();
+        }
+    }
+}
