@@ -167,6 +167,10 @@ public final class Homes {
     Verdict accept(Request request, FirstStep first, Stamp stamp) throws HomeUnreachable {
         var accept =
                 Command.Accept.newBuilder().setRequest(request).setFirst(first).setStamp(stamp);
+        // The largest ending fits in a command only without its request. Its attempt then commits it next.
+        if (Command.newBuilder().setAccept(accept).build().getSerializedSize() > GroupCalls.MAX_COMMAND_BYTES) {
+            accept.clearFirst();
+        }
         KeyHash home = InvocationIds.homeOf(request.getId());
         try {
             Verdict verdict = commit(home, Command.newBuilder().setAccept(accept));

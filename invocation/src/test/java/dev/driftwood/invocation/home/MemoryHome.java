@@ -7,6 +7,7 @@ import dev.driftwood.cluster.consensus.Context;
 import dev.driftwood.cluster.consensus.GroupCalls;
 import dev.driftwood.cluster.consensus.MachineId;
 import dev.driftwood.cluster.consensus.MemoryTable;
+import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.Roster;
 import dev.driftwood.cluster.identity.NodeId;
 import dev.driftwood.cluster.map.HashRange;
@@ -40,7 +41,11 @@ public final class MemoryHome implements GroupCalls {
     }
 
     @Override
-    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline) {
+    public ByteString propose(Recipient to, MachineId machine, ByteString command, Deadline deadline)
+            throws NotApplied {
+        if (command.size() > MAX_COMMAND_BYTES) {
+            throw new NotApplied("the command is too large");
+        }
         Runnable event = delay;
         delay = () -> {};
         event.run();
