@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,6 +40,9 @@ final class MultipartUploads {
     static final String OBJECT_SIZE = "x-amz-mp-object-size";
 
     private static final long MIN_PART_BYTES = 5L << 20;
+
+    /** More parts than this have over 8 MiB, and may be thousands. Their time starts again with each step, as a large put's does. */
+    private static final int MAX_PARTS_IN_ONE_DEADLINE = 2;
 
     /** A part as it was named, and its version, beside the text of its elements. */
     private static final int PART_MEMORY_BYTES = 600;
@@ -126,15 +130,18 @@ final class MultipartUploads {
             ObjectName name, Request request, Caller caller, Condition condition, List<NamedPart> named)
             throws IOException {
         String etag = etagOf(named);
+        Deadline shared = Api.deadline();
+        Supplier<Deadline> deadline = named.size() > MAX_PARTS_IN_ONE_DEADLINE ? Api::deadline : () -> shared;
         Upload upload;
         List<Slice> parts;
         try {
-            upload = staging.require(name, uploadId(request), caller);
+            upload = staging.require(name, uploadId(request), caller, deadline.get());
             request.hold(ObjectHeaders.heapBytes(upload.metadata()));
-            parts = pin(upload, named);
+            parts = pin(upload, named, deadline);
         } catch (RequestFailure missing) {
             // Another send of this completion may have ended the upload, and removed its parts.
-            WriteResult end = staging.endSeenBy(caller, name, uploadId(request)).orElseThrow(() -> missing);
+            WriteResult end = staging.endSeenBy(caller, name, uploadId(request), deadline.get())
+                    .orElseThrow(() -> missing);
             return completed(name, etag, Storage.written(name, end));
         }
         requireAnnouncedSize(request, parts);
@@ -143,7 +150,7 @@ final class MultipartUploads {
                 request, named.stream().map(NamedPart::elements).toList(), parts);
         var completion = new PutRequest.Completion(Staging.parse(upload.id()), upload.bucketId(), etag);
         var put = new PutRequest(name, upload.metadata(), condition, Optional.of(completion));
-        WriteResult.Written written = storage.join(put, parts, checksums::verifying, Api.deadline());
+        WriteResult.Written written = storage.join(put, parts, checksums::verifying, deadline.get());
         staging.remove(upload, () -> parts.stream().map(Slice::object));
         return completed(name, etag, written);
     }
@@ -185,11 +192,11 @@ final class MultipartUploads {
     }
 
     /** Pinned versions cannot change under the copy, whatever the client uploads meanwhile. */
-    private List<Slice> pin(Upload upload, List<NamedPart> named) throws RequestFailure {
+    private List<Slice> pin(Upload upload, List<NamedPart> named, Supplier<Deadline> deadline) throws RequestFailure {
         var slices = new ArrayList<Slice>();
         for (NamedPart part : named) {
             ObjectVersion stored = storage.store()
-                    .open(Staging.partName(upload, part.number()), Api.deadline())
+                    .open(Staging.partName(upload, part.number()), deadline.get())
                     .filter(version -> version.etag().equals(part.etag()))
                     .orElseThrow(() -> invalidPart(part.number()));
             if (stored.size() < MIN_PART_BYTES && !part.equals(named.getLast())) {

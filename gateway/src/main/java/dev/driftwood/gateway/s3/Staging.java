@@ -91,7 +91,10 @@ final class Staging {
 
     /** An upload that has not ended. */
     Upload require(ObjectName target, String id, Caller caller) throws RequestFailure {
-        Deadline deadline = Api.deadline();
+        return require(target, id, caller, Api.deadline());
+    }
+
+    Upload require(ObjectName target, String id, Caller caller, Deadline deadline) throws RequestFailure {
         return find(target, id, caller, deadline)
                 .filter(_ -> endOf(target, id, deadline).isEmpty())
                 .orElseThrow(Staging::noSuchUpload);
@@ -110,11 +113,9 @@ final class Staging {
     }
 
     /** An upload's end has its ETag, so it is hidden from those from whom the upload was. */
-    Optional<WriteResult> endSeenBy(Caller caller, ObjectName target, String id) {
+    Optional<WriteResult> endSeenBy(Caller caller, ObjectName target, String id, Deadline deadline) {
         boolean isCreator = isId(id) && markedFor(caller, parse(id)).equals(parse(id));
-        return isCreator || caller.grants().mayRead(target.toString())
-                ? endOf(target, id, Api.deadline())
-                : Optional.empty();
+        return isCreator || caller.grants().mayRead(target.toString()) ? endOf(target, id, deadline) : Optional.empty();
     }
 
     /** Nothing if the upload has not ended, or if the id names none of this object. */

@@ -94,10 +94,11 @@ class StagingTest {
         String id = staging.create(BUCKET, TARGET, Metadata.NONE, creator, Api.deadline());
         staging.abort(TARGET, id, creator);
 
-        assertThat(staging.endSeenBy(creator, TARGET, id)).isPresent();
-        assertThat(staging.endSeenBy(keyWith("reader", List.of("box/")), TARGET, id))
+        assertThat(staging.endSeenBy(creator, TARGET, id, Api.deadline())).isPresent();
+        assertThat(staging.endSeenBy(keyWith("reader", List.of("box/")), TARGET, id, Api.deadline()))
                 .isPresent();
-        assertThat(staging.endSeenBy(keyWith("writer", List.of()), TARGET, id)).isEmpty();
+        assertThat(staging.endSeenBy(keyWith("writer", List.of()), TARGET, id, Api.deadline()))
+                .isEmpty();
     }
 
     private static Caller keyWith(String accessKey, List<String> read) {

@@ -85,6 +85,7 @@ class WaitingWritesTest {
     private volatile boolean looksDown;
     private volatile Duration lookUpTime = Duration.ZERO;
     private volatile Duration leftToWrite = Duration.ZERO;
+    private volatile Duration leftToList = Duration.ZERO;
 
     @BeforeEach
     void start() throws IOException {
@@ -115,6 +116,26 @@ class WaitingWritesTest {
         assertThat(statusOf("PUT /box/clip HTTP/1.1\r\n" + header + ": box/source", "x".repeat(bytes)))
                 .isEqualTo(200);
         assertThat(leftToWrite).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(seconds));
+    }
+
+    @Test
+    void soHasTheCompletionOfASmallUpload() throws IOException {
+        lookUpTime = Duration.ofMillis(500);
+
+        assertThat(complete(1)).isEqualTo(200);
+        assertThat(leftToWrite).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(6));
+    }
+
+    @Test
+    @ExpectedToFail(
+            issue = "Some requests can get their error after more than 10 s",
+            with = "the time that is left to list")
+    void soHasAListingOfParts() throws IOException {
+        lookUpTime = Duration.ofMillis(500);
+
+        askAcrossShards("parts", storage);
+
+        assertThat(leftToList).as("the time that is left to list").isLessThan(Duration.ofSeconds(7));
     }
 
     @Test
@@ -426,7 +447,10 @@ class WaitingWritesTest {
                         1, 0, ((PutRequest) arguments[0]).etag().orElse(ETAG));
             }
             case "abortMultipart" -> new WriteResult.Barred();
-            case "listAll" -> Stream.of(objectNamed(TARGET));
+            case "listAll" -> {
+                leftToList = (Duration) arguments[arguments.length - 1];
+                yield Stream.of(objectNamed(ObjectName.system("uploads/1/id/00001")));
+            }
             case "write" -> {
                 chargedDuringDelete =
                         server.heldBytes() + storage.admission().budget().usedBytes();
