@@ -2,6 +2,7 @@ package dev.driftwood.store.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.driftwood.testing.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,18 @@ class RecentOutagesTest {
 
         outageOf(3600);
         assertThat(secondsUntilOver()).isBetween(60, 62);
+    }
+
+    /** A trigger may have 1,000 successors waiting in one home, which starts 16 at a time. These take 2 s each. */
+    @Test
+    @ExpectedToFail(
+            issue = "Many triggered invocations that waited for one outage can outlast what they read",
+            with = "seconds for which versions are held")
+    void theSuccessorsThatALongOneHasLeftAllHaveTheirTurn() {
+        watchFor(120);
+        outageOf(15 * 60);
+
+        assertThat(secondsUntilOver()).as("seconds for which versions are held").isGreaterThan(1000 / 16 * 2);
     }
 
     @Test
