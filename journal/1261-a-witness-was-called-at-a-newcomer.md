@@ -19,3 +19,7 @@ The newcomer's test in `NewAddressTest` was expected to fail, and now passes. So
 ## Cost
 
 A peer that relays a round passes it to the address that the sender gives. It follows a moved witness by itself only if that address is silent.
+
+## What was tried against it
+
+A tester reran the newcomer's case on real nodes, and that of three nodes at one another's addresses, once each. Both served, and had every saved object.

@@ -19,3 +19,7 @@ A compute node that holds nothing and still names witnesses leaves the file `wit
 ## Cost
 
 One more file in the data folder of such a node.
+
+## What was tried against it
+
+A tester reran entry 1034's case on real nodes, and the node still waited, because it had kept its old replicas. That was fixed in [entry 1340](1340-a-compute-node-kept-its-old-replicas-and-waited.md).

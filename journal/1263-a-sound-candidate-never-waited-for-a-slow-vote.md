@@ -25,3 +25,8 @@ but confirmed no write within 3 s. With 3.2 s nobody led within 60 s, before or 
 ## Cost
 
 Sound nodes that split their votes twice beside a slow disk can wait 10 s for the next round. A leader that reaches only a slow follower steps down after 5 s, and not 1.3.
+
+## What was tried against it
+
+A tester gave one of three real nodes syncs of 1.2 s, and paused each of the others in turn, under load. Nothing was lost or stale.
+But with this change and without it, writes to twelve keys had not all succeeded when the pause ended after 50 s. The cause was not found.

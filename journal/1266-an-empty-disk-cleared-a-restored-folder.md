@@ -23,3 +23,8 @@ The tester's three nodes now answered 503 for the 90 s that we watched, and serv
 ## Cost
 
 A folder that was copied or moved and is current now waits for `trust` if a peer's disk was replaced while it was stopped.
+
+## What was tried against it
+
+A tester reran the case on real nodes, and also restarted and rebooted the waiting copy. Every read got 503 until the revival that the operators' guide describes. With two current copies and an empty disk, `trust` ended the wait.
+Under load, a replaced disk, a restored folder, a moved one and a power cut that broke a disk needed no operator, and nor did a restore of all three. Each is one run.

@@ -6,6 +6,7 @@ import dev.driftwood.cluster.consensus.TestCluster.Node;
 import dev.driftwood.cluster.map.MapCache;
 import dev.driftwood.cluster.map.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,39 @@ class ChangedRolesTest {
 
             cluster.runUntil(() -> node.hasRetired() || node.groups().isWaitingForWitnesses());
             assertThat(node.hasRetired()).as("it joins as a new member").isTrue();
+        }
+    }
+
+    /** A compute node runs no round, so its disk is never cleared, and it deletes no replica. */
+    @Test
+    void evenIfItsReplicaMovedAwayBeforeItsDiskWasCleared(@TempDir Path folder) throws Exception {
+        try (var cluster = new TestCluster(folder, 3)) {
+            cluster.settle();
+            Node node = cluster.node(2);
+            Node former = cluster.node(1);
+            cluster.runUntil(
+                    () -> node.witnesses().size() == 2 && node.replica().isPresent());
+            node.powerOff();
+            node.role = Role.COMPUTE;
+            Node first = cluster.startAnother();
+            Node second = cluster.startAnother();
+            cluster.want(cluster.node(0), former, first);
+            cluster.settle();
+            cluster.want(cluster.node(0), first, second);
+            cluster.settle();
+            cluster.forget(former);
+            Path mark = node.shardFolder().resolve("../../witnesses-lapsed").normalize();
+            node.start();
+            cluster.publish();
+            cluster.runUntil(() -> Files.exists(mark));
+            node.powerOff();
+            node.role = Role.STORAGE;
+            cluster.publish();
+            new MapCache(node.folder).offer(new MapCache(cluster.node(0).folder).current());
+
+            node.start();
+
+            cluster.runUntil(node::hasRetired);
         }
     }
 

@@ -117,11 +117,21 @@ public final class WitnessProtocol {
         }
     }
 
-    /** Whether it holds nothing, and names witnesses that as a compute node it does not keep up. */
+    /**
+     * Whether it holds nothing, and names witnesses that as a compute node it does not keep up. Only a cleared disk deletes the
+     * replicas that have moved away, and without rounds none is cleared any more, so those do not count.
+     */
     boolean haveWitnessesLapsed() {
         return !needsWitnesses()
                 && !reporter.witnesses().isEmpty()
-                && node.replicas().isEmpty();
+                && (node.replicas().isEmpty() || !isCleared());
+    }
+
+    /** Whether some group counts on a replica that is here, and not merely on one that is yet to come. */
+    boolean holdsAVote() {
+        return !node.replicas().isEmpty()
+                && node.map().groupsOn(node.self()).stream()
+                        .anyMatch(group -> group.voters().contains(node.self()));
     }
 
     /** For a disk whose witnesses {@linkplain #haveWitnessesLapsed have lapsed}, whatever its map says by now. */

@@ -73,7 +73,7 @@ public final class Witnesses implements AutoCloseable {
     public void start(List<Progress> found) {
         if (identity.isNew()) {
             protocol.startWithNewDisk();
-        } else if (Files.exists(lapseMark()) && node.replicas().isEmpty()) {
+        } else if (Files.exists(lapseMark()) && !protocol.holdsAVote()) {
             protocol.startAfterLapse();
         } else {
             protocol.startAfterRestart(found);
