@@ -27,3 +27,8 @@ In the next run all 160 were listed, and the newcomer's later writes were kept. 
 ## Cost
 
 New fields in two calls between nodes, and up to 2 s more for such a revival. The lower half's files that had not reached the newcomer cannot be read until the sleeper rejoins or offers them.
+
+## What was tried against it
+
+A tester ran four real nodes, of which one slept through a dozen splits while a newcomer was taking its place. Children whose parent had two hosts left were revived from the sleeper's copy.
+Those whose parent had moved away were not: see [entry 1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md). The case of [entry 1100](1100-a-revival-took-a-neighbour-for-a-child.md) still passed.

@@ -19,3 +19,7 @@ At the end, each group that may have stopped for want of the named nodes, and wa
 ## Cost
 
 Such a failure takes 8 s more. A settled group that keeps a majority without the named nodes is not looked at, and a revived one is taken to elect its only voter.
+
+## What was tried against it
+
+A tester read the two changed tests. Each still checks that the shard in use is served, and that only the other is named. In a dozen runs on real nodes that left every group a copy, `revive` never gave this failure. A damaged last copy was not tried on real nodes.

@@ -25,3 +25,7 @@ which `Move` forbids because files are sent by the map, and the map would go on 
 ## Cost
 
 None was measured.
+
+## What was tried against it
+
+A tester ran the case of entry 688 again on real nodes, with three splits after the backup. All 100 objects were read, and the cluster settled with 15 shards. The changed tests ask for more than before. A restore of only some nodes was not tried.

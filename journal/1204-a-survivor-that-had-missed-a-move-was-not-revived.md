@@ -21,3 +21,7 @@ In the tester's run with the restore, all 17 groups were then revived, and every
 ## Cost
 
 None was measured.
+
+## What was tried against it
+
+A tester ran both cases again on real nodes. One `revive` was enough for all 17 groups, all 60 keys were read, and every new version was of a new era.

@@ -20,3 +20,7 @@ If those have nothing of a group that has moved, every storage node that runs is
 ## Cost
 
 One more call for each such group, and up to 8 s if its last holder is silent. A former holder that is down is passed over. So is one that has more than a holder whose replica is not empty.
+
+## What was tried against it
+
+A tester ran the case again, and all 60 keys were read. With splits after the move, the children were still revived empty: see [entry 1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md).

@@ -21,3 +21,8 @@ By reading, its empty replica had not been made yet, so a revival now makes it i
 ## Cost
 
 A second call waits for the first. If the parent has kept its majority, its leader may replace the sleeper's copy before anybody runs `revive`, and the child then has no copy left.
+
+## What was tried against it
+
+A tester ran both cases again on real nodes, and 145 of 145 and 300 of 300 objects were read. With ten calls a second, most ran out of time while they waited for their turn.
+If the parent had moved away from the sleeper, its copy was deleted before the child's turn came: see [entry 1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md).

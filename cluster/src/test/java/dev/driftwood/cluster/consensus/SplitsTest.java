@@ -9,6 +9,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.replica.Gates;
+import dev.driftwood.cluster.consensus.replica.LocalReplica;
+import dev.driftwood.cluster.consensus.witness.LogPosition;
 import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
@@ -261,6 +264,52 @@ class SplitsTest {
         cluster.publish();
 
         assertThat(reviveFromC()).containsExactly(CHILD);
+
+        assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
+    }
+
+    /** Once the parent answers again, the sleeper deletes its copy, which is the last that has the child's keys. */
+    @Test
+    void aParentThatHasMovedAwayFromTheSleeperIsNotRevivedBeforeItsChild() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        cluster.want(a, b, outsider);
+        cluster.settle();
+        List.of(a, b).forEach(Node::stop);
+        outsider.groups().witnesses().giveUpOn(Set.of(a.id(), b.id(), c.id()));
+
+        assertThatThrownBy(
+                        () -> outsider.groups().revive(Set.of(a.id().name(), b.id().name()), Deadline.after(PATIENCE)))
+                .isInstanceOf(NotApplied.class);
+
+        assertThat(outsider.replica().orElseThrow().context().roster().voters())
+                .as("the parent's voters, while the sleeper is down")
+                .contains(a.id(), b.id());
+        assertThat(reviveFromC()).contains(SHARD, CHILD);
+        cluster.want(outsider);
+        assertEveryKeyRisesTo(2);
+    }
+
+    @Test
+    void aFormerHolderOfTheParentKeepsAChildWhoseLastHolderHasNothing() throws Exception {
+        until(() -> isLevelWithA(c));
+        c.stop();
+        cluster.want(a, b, outsider);
+        cluster.settle();
+        until(() -> isLevelWithA(outsider));
+        LogPosition end = Gates.shutAtEnd((LocalReplica) outsider.replica().orElseThrow());
+        outsider.stop();
+        Gates.discard(SHARD, outsider.shardFolder(), end);
+        a.groups().split(SHARD, Deadline.after(PATIENCE));
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        List.of(a, b).forEach(Node::stop);
+        outsider.start();
+
+        assertThat(reviveFromC()).contains(SHARD, CHILD);
 
         assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
     }

@@ -235,7 +235,8 @@ final class TestCluster implements AutoCloseable {
         for (Split split : splits) {
             shards.add(new Shard(split.child(), split.range().first()));
             List<NodeId> founders = List.copyOf(split.founders().voters());
-            groups.add(new Group(split.child(), true, founders, 0, List.of(), founders, founders.getFirst()));
+            groups.add(new Group(
+                    split.child(), true, founders, split.founders().index(), List.of(), founders, founders.getFirst()));
         }
         groups.addAll(bystanders);
         var map = new ClusterMap(1, ++epoch, members, shards, groups);

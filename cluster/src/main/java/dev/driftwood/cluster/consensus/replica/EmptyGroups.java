@@ -39,6 +39,9 @@ final class EmptyGroups {
     private final Set<GroupId> taken = new HashSet<>();
     private ClusterMap map;
 
+    /** The storage nodes that answer, if a group that has moved has nothing on its hosts. */
+    private List<NodeId> running = List.of();
+
     EmptyGroups(Survivors survivors, ClusterMap map) throws NotApplied {
         this.survivors = survivors;
         this.gone = survivors.gone();
@@ -51,6 +54,11 @@ final class EmptyGroups {
                     && gone.leaveAMinorityOf(group.voters())
                     && gone.leftOf(group.hosts()).size() > 1) {
                 searchBelow(group);
+            }
+        }
+        for (Group group : map.groups()) {
+            if (group.isChild() && gone.leaveAMinorityOf(group.voters()) && !taken.contains(group.id())) {
+                searchAbove(group);
             }
         }
     }
@@ -74,7 +82,7 @@ final class EmptyGroups {
         List<Group> empty = survivors.emptyAmong(map.groups().stream()
                 .filter(group -> group.votersIndex() > 0 && gone.leaveAMinorityOf(group.voters()))
                 .toList());
-        List<NodeId> running = empty.isEmpty() ? List.of() : gone.runningStorage();
+        running = empty.isEmpty() ? List.of() : gone.runningStorage();
         for (Group group : empty) {
             Optional<Copy> best = survivors.copiesOf(group.id(), running).stream()
                     .filter(copy -> !copy.isEmpty())
@@ -117,6 +125,47 @@ final class EmptyGroups {
                 orderFromAncestor(child, copies);
             }
         }
+    }
+
+    /**
+     * A sleeper's copy of an ancestor bears a child again only if it is the heir of both, and of any shard in between. Otherwise
+     * it is deleted, or lets go of the keys. A former holder is asked only for a child that a repeat would find there.
+     */
+    private void searchAbove(Group child) throws NotApplied {
+        List<NodeId> hosts = gone.leftOf(child.hosts());
+        List<Group> ancestors = ancestorsOf(child);
+        boolean sharesItsHeir = ancestors.stream()
+                .allMatch(ancestor -> !taken.contains(ancestor.id()) && hosts.equals(gone.leftOf(ancestor.hosts())));
+        if (sharesItsHeir || !survivors.copiesOf(child.id(), hosts).stream().allMatch(Copy::isEmpty)) {
+            return;
+        }
+        List<NodeId> nodes = child.votersIndex() == 0
+                ? hosts
+                : Stream.concat(hosts.stream(), running.stream()).distinct().toList();
+        var copies = new ArrayList<Copy>();
+        for (Group ancestor : ancestors) {
+            copies.addAll(survivors.copiesOf(ancestor.id(), nodes));
+        }
+        if (copies.stream().flatMap(copy -> copy.descendantsIn(map)).anyMatch(child.id()::equals)) {
+            taken.add(child.id());
+            orderFromAncestor(child, copies);
+        }
+    }
+
+    /** A child's parent is the nearest shard before it that has a lower number. */
+    private List<Group> ancestorsOf(Group child) {
+        List<ShardId> shards = map.shards().stream().map(Shard::id).toList();
+        var ancestors = new ArrayList<Group>();
+        Group last = child;
+        for (ShardId shard : shards.subList(
+                        0, shards.indexOf(new ShardId(child.id().value())))
+                .reversed()) {
+            if (last.isChild() && shard.value() < last.id().value()) {
+                last = map.group(shard).orElseThrow();
+                ancestors.add(last);
+            }
+        }
+        return ancestors;
     }
 
     /** A nearer ancestor has a higher number, and was split off later than the further one's copy ends. */
