@@ -21,3 +21,7 @@ A real survivor of three served within a second of `trust`, after a restart and 
 ## Cost
 
 Such a node needs `trust`, or the same `revive`, after each restart until others have joined.
+
+## What was tried against it
+
+A tester trusted a real last node of three before `revive`, and writes still got 503. After `revive`, `trust` ended its wait after a restart and after a reboot. The two old disks then returned, and all 60 objects were right.

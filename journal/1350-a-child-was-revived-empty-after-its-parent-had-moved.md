@@ -23,3 +23,4 @@ Two in `SplitsTest`, one for each way, were seen to fail without the fix. For th
 ## Cost
 
 A call for each ancestor of such a child, and a checkpoint. While its last holder does not answer, nothing is revived, where the other groups were before. Start that node, or name it.
+In one run on a loaded machine, the first call ran out of time, and a repeat succeeded with every object.
