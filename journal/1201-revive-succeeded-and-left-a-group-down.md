@@ -22,4 +22,4 @@ Such a failure takes 8 s more. A settled group that keeps a majority without the
 
 ## What was tried against it
 
-A tester read the two changed tests. Each still checks that the shard in use is served, and that only the other is named. In a dozen runs on real nodes that left every group a copy, `revive` never gave this failure. A damaged last copy was not tried on real nodes.
+A tester read the two changed tests. Each still checks that the shard in use is served, and that only the other is named. In more than a dozen runs on real nodes, `revive` gave this failure once, while a rebooted holder waited for `trust`. A damaged last copy was not tried on real nodes.
