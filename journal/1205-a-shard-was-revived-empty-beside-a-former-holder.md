@@ -19,7 +19,7 @@ If those have nothing of a group that has moved, every storage node that runs is
 
 ## Cost
 
-One more call for each such group, and up to 8 s if its last holder is silent. A former holder that is down is passed over. So is one that has more than a holder whose replica is not empty.
+One more call for each such group, and up to 8 s if its last holder is silent. A former holder that is down is passed over. So is one that has more than a holder whose replica is not empty. [Entry 1370](1370-a-revival-passed-over-a-former-holder.md) mends both.
 
 ## What was tried against it
 

@@ -20,7 +20,7 @@ By reading, its empty replica had not been made yet, so a revival now makes it i
 
 ## Cost
 
-A second call waits for the first. If the parent has kept its majority, its leader may replace the sleeper's copy before anybody runs `revive`, and the child then has no copy left.
+A second call waits for the first. If the parent has kept its majority, its leader may replace the sleeper's copy before anybody runs `revive`, and the child then has no copy left: see [entry 1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md).
 
 ## What was tried against it
 

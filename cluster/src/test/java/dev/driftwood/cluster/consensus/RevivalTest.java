@@ -239,7 +239,7 @@ class RevivalTest {
             sleeper.stop();
             cluster.want(cluster.node(0), sleeper, cluster.node(3));
             cluster.settle();
-            cluster.runUntil(() -> cluster.node(2).replica().isEmpty());
+            cluster.runUntil(() -> Files.exists(cluster.node(2).shardFolder().resolve("removed")));
             List.of(cluster.node(0), cluster.node(3)).forEach(Node::stop);
             sleeper.start();
             cluster.publish();
@@ -275,6 +275,38 @@ class RevivalTest {
                     .as("before the map has heard")
                     .isEmpty();
             assertThat(former.items()).containsOnly("kept");
+        }
+    }
+
+    @Test
+    void aFormerHolderThatHasMoreThanTheLastOneIsWaitedForAndRevived() throws Exception {
+        try (var cluster = new TestCluster(folder, 4)) {
+            Node leader = cluster.node(0);
+            Node sleeper = cluster.node(1);
+            Node former = cluster.node(2);
+            Node newcomer = cluster.node(3);
+            cluster.addTwoWitnesses();
+            cluster.settle();
+            leader.save("first");
+            cluster.runUntil(() -> sleeper.localItems().contains("first"));
+            sleeper.stop();
+            leader.save("second");
+            cluster.moveAndStop(former, leader, sleeper, newcomer);
+            List.of(leader, newcomer).forEach(Node::stop);
+            sleeper.start();
+            cluster.publish();
+
+            assertThatThrownBy(() -> revive(sleeper, "n0", "n3"))
+                    .as("while it is down")
+                    .hasMessageContaining(former.id() + "] may have a newer copy");
+            former.start();
+            cluster.publish();
+            assertThat(revive(sleeper, "n0", "n3")).contains(TestCluster.SHARD);
+
+            assertThat(revive(sleeper, "n0", "n3")).as("asked again").isEmpty();
+            cluster.want(sleeper, former);
+            cluster.settle();
+            assertThat(sleeper.items()).containsOnly("first", "second");
         }
     }
 

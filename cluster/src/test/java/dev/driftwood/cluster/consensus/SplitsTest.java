@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.driftwood.cluster.Deadline;
 import dev.driftwood.cluster.consensus.TestCluster.Node;
+import dev.driftwood.cluster.consensus.ratis.Raft;
 import dev.driftwood.cluster.consensus.replica.Gates;
 import dev.driftwood.cluster.consensus.replica.LocalReplica;
 import dev.driftwood.cluster.consensus.witness.LogPosition;
@@ -16,6 +17,8 @@ import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.HashRange;
 import dev.driftwood.cluster.map.KeyHash;
 import dev.driftwood.cluster.map.ShardId;
+import dev.driftwood.cluster.transport.CallFailed;
+import dev.driftwood.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,11 +139,7 @@ class SplitsTest {
         until(() -> hasSplit(a) && hasSplit(b));
         assertEveryKeyRisesTo(2);
         // Far enough that the sleeper is sent the parent's state, and never sees it frozen.
-        String padding = " ".repeat(Groups.MAX_COMMAND_BYTES - 100);
-        for (int i = 0; i < 40; i++) {
-            a.append(padding);
-        }
-        until(() -> !TestCluster.hasFirstSegment(b));
+        outgrowTheLog();
         a.stop();
         c.start();
 
@@ -314,6 +313,81 @@ class SplitsTest {
         assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
     }
 
+    @Test
+    void aParentThatHasKeptItsMajorityDoesNotOverwriteTheLastCopyOfItsChild() throws Exception {
+        cluster.addTwoWitnesses();
+        splitWhileCSleepsAndBeginAMove();
+
+        wakeCBesideTheParentAlone();
+
+        assertThat(reviveFromC()).containsExactly(CHILD);
+        assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).isEqualTo(1);
+        assertEveryKeyRisesTo(2);
+    }
+
+    /** The parent's log is too short for the sleeper, which therefore never sees it frozen. */
+    @Test
+    @ExpectedToFail(issue = "A node that slept through a split can drop the last copy of one half", with = "its half")
+    void aSleeperThatHasNotHeardOfTheSplitKeepsTheLastCopyOfTheChild() throws Exception {
+        cluster.addTwoWitnesses();
+        until(() -> isLevelWithA(c));
+        c.stop();
+        split();
+        until(() -> hasSplit(a));
+        outgrowTheLog();
+        until(() -> !TestCluster.hasFirstSegment(a));
+        beginAMove();
+
+        wakeCBesideTheParentAlone();
+
+        cluster.hearOf(outsider.replica().orElseThrow().splits().getFirst());
+        reviveFromC();
+        assertThat(read(keyIn(HashRange.ALL.upperHalf()), c)).as("its half").isEqualTo(1);
+    }
+
+    @Test
+    void aFormerHolderThatSleptThroughASplitHasBothHalves() throws Exception {
+        cluster.addTwoWitnesses();
+        until(() -> isLevelWithA(c));
+        c.stop();
+        assertEveryKeyRisesTo(2);
+        cluster.moveAndStop(b, a, c, outsider);
+        split();
+        until(() -> hasSplit(a));
+        cluster.hearOf(a.replica().orElseThrow().splits().getFirst());
+        List.of(a, outsider).forEach(Node::stop);
+        b.start();
+        c.start();
+        cluster.publish();
+
+        c.groups().revive(Set.of(a.id().name(), outsider.id().name()), Deadline.after(PATIENCE));
+
+        for (String key : KEYS) {
+            assertThat(read(key, b)).as(key).isEqualTo(2);
+        }
+    }
+
+    /** Returns once the parent's leader has brought the sleeper past the split, or has been turned away. */
+    private void wakeCBesideTheParentAlone() throws IOException {
+        outsider.holdsItsFiles = true;
+        cluster.settle();
+        List.of(a, b, outsider).forEach(Node::stop);
+        c.start();
+        cluster.publish();
+        var isTurnedAway = new AtomicBoolean();
+        c.tap(Raft.MESSAGE, (request, caller, real) -> {
+            try {
+                return real.handle(request, caller);
+            } catch (CallFailed.Refused refusal) {
+                isTurnedAway.compareAndSet(
+                        false, String.valueOf(refusal.getMessage()).contains("last copy"));
+                throw refusal;
+            }
+        });
+        outsider.start();
+        until(() -> hasSplit(c) || isTurnedAway.get());
+    }
+
     /** A reader keeps the parent from closing, so the first call stops while the node seems not to have it. */
     @Test
     void aSecondRevivalDoesNotFindTheChildEmptyWhileTheFirstHasItsParentClosed() throws Exception {
@@ -341,6 +415,14 @@ class SplitsTest {
         }
 
         assertEveryKeyRisesTo(2);
+    }
+
+    private void outgrowTheLog() throws GroupFailure {
+        String padding = " ".repeat(Groups.MAX_COMMAND_BYTES - 100);
+        for (int i = 0; i < 40; i++) {
+            a.append(padding);
+        }
+        until(() -> !TestCluster.hasFirstSegment(b));
     }
 
     private static String keyIn(HashRange range) {

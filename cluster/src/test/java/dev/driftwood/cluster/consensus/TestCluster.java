@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -147,11 +148,40 @@ final class TestCluster implements AutoCloseable {
         runUntil(() -> nodes.stream().allMatch(node -> node.witnesses().size() == 3));
     }
 
+    /** Starts two nodes that hold nothing of the shard, so that any of its holders can go on without the others. */
+    void addTwoWitnesses() throws IOException {
+        List<Node> subjects = List.copyOf(nodes);
+        Node first = startAnother();
+        Node second = startAnother();
+        foundAnotherShard(first, second);
+        runUntil(() ->
+                subjects.stream().allMatch(node -> node.witnesses().containsAll(List.of(first.id(), second.id()))));
+        // A ledger names the earlier witnesses too, until a round that began after the change has written it.
+        Map<Node, Long> counters = subjects.stream()
+                .collect(Collectors.toMap(
+                        node -> node, node -> node.groups().witnesses().counter()));
+        counters.forEach(
+                (node, counter) -> runUntil(() -> node.groups().witnesses().counter() >= counter + 2));
+    }
+
     void want(Node leader, Node... others) {
         var wanted = new ArrayList<>(List.of(leader.id()));
         Arrays.stream(others).map(Node::id).forEach(wanted::add);
         plan = plan.withWanted(wanted, leader.id());
         publish();
+    }
+
+    /** Moves the shard, and stops the leaver before the map has told it that it may delete its replica. */
+    void moveAndStop(Node leaver, Node leader, Node staying, Node newcomer) {
+        want(leader, staying, newcomer, leaver);
+        settle();
+        want(leader, staying, newcomer);
+        await().atMost(PATIENCE)
+                .until(() -> leader.replica()
+                        .filter(replica -> !replica.context().roster().names(leaver.id()))
+                        .isPresent());
+        leaver.stop();
+        runUntil(() -> plan.isSettled());
     }
 
     /** Reports the leader's roster to the map, as a node would, until the condition holds. */

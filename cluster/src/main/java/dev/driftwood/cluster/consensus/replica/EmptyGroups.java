@@ -24,11 +24,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The groups whose hosts have nothing left, but whose keys are in a copy that a {@link Revival} would otherwise destroy. A former
+ * The groups whose hosts have nothing left, or less than a copy that a {@link Revival} would otherwise destroy. A former
  * holder deletes its replica once the group answers again. And a copy of an ancestor that has not finished a split is replaced,
  * if that ancestor's heir is another survivor. So each such group is first revived from the newest copy that has its keys.
  *
- * <p>Why that is safe. The group has lost its majority, and all of its hosts that are left have said that they have nothing.
+ * <p>Why that is safe. The group has lost its majority, and all of its hosts that are left have said that they have less.
  * An ancestor's replica is only read, so a revival that gets no further leaves it as it was. And no heir is revived until
  * this is done, so a repeat asks the same nodes, and finds what has been made.
  */
@@ -37,9 +37,10 @@ final class EmptyGroups {
     private final GoneNodes gone;
     private final Map<NodeId, List<FromAncestor>> orders = new HashMap<>();
     private final Set<GroupId> taken = new HashSet<>();
+    private final Map<GroupId, NodeId> formerHolders = new HashMap<>();
     private ClusterMap map;
 
-    /** The storage nodes that answer, if a group that has moved has nothing on its hosts. */
+    /** The storage nodes that answer, if a group that has moved is behind on all its hosts. */
     private List<NodeId> running = List.of();
 
     EmptyGroups(Survivors survivors, ClusterMap map) throws NotApplied {
@@ -52,7 +53,7 @@ final class EmptyGroups {
                 .toList()) {
             if (group.id() instanceof ShardId
                     && gone.leaveAMinorityOf(group.voters())
-                    && gone.leftOf(group.hosts()).size() > 1) {
+                    && holdersOf(group).size() > 1) {
                 searchBelow(group);
             }
         }
@@ -79,16 +80,20 @@ final class EmptyGroups {
     }
 
     private void searchFormerHolders() throws NotApplied {
-        List<Group> empty = survivors.emptyAmong(map.groups().stream()
+        List<Group> behind = survivors.behindAmong(map.groups().stream()
                 .filter(group -> group.votersIndex() > 0 && gone.leaveAMinorityOf(group.voters()))
                 .toList());
-        running = empty.isEmpty() ? List.of() : gone.runningStorage();
-        for (Group group : empty) {
+        running = behind.isEmpty()
+                ? List.of()
+                : gone.possibleHoldersOf(behind.getFirst().id());
+        for (Group group : behind) {
             Optional<Copy> best = survivors.copiesOf(group.id(), running).stream()
                     .filter(copy -> !copy.isEmpty())
-                    .max(Survivors.byMeritFor(group));
+                    .max(Survivors.byMeritFor(group))
+                    .filter(copy -> !group.hosts().contains(copy.holder()));
             if (best.isPresent()) {
                 taken.add(group.id());
+                formerHolders.put(group.id(), best.get().holder());
                 if (!isRevivedElsewhere(group, best.get())) {
                     order(group, best.get(), FromAncestor.newBuilder());
                 }
@@ -96,8 +101,13 @@ final class EmptyGroups {
         }
     }
 
+    private List<NodeId> holdersOf(Group group) {
+        return gone.leftOf(Stream.concat(group.hosts().stream(), Stream.ofNullable(formerHolders.get(group.id())))
+                .toList());
+    }
+
     private void searchBelow(Group parent) throws NotApplied {
-        var copies = new ArrayList<>(survivors.copiesOf(parent.id(), gone.leftOf(parent.hosts())));
+        var copies = new ArrayList<>(survivors.copiesOf(parent.id(), holdersOf(parent)));
         copies.forEach(this::noteSplitsOf);
         List<Group> children = copies.stream()
                 .flatMap(copy -> copy.descendantsIn(map))
@@ -105,10 +115,10 @@ final class EmptyGroups {
                 .flatMap(child -> map.group(child).stream())
                 .filter(child -> gone.leaveAMinorityOf(child.voters()))
                 .toList();
-        List<NodeId> nodes = gone.leftOf(Stream.concat(Stream.of(parent), children.stream())
-                .flatMap(group -> group.hosts().stream())
+        List<NodeId> nodes = Stream.concat(Stream.of(parent), children.stream())
+                .flatMap(group -> holdersOf(group).stream())
                 .distinct()
-                .toList());
+                .toList();
         var lost = new ArrayList<Group>();
         for (Group child : children) {
             List<Copy> own = survivors.copiesOf(child.id(), nodes);
@@ -179,9 +189,10 @@ final class EmptyGroups {
         order(child, best, FromAncestor.newBuilder().setRange(Lineage.encode(range)));
     }
 
+    /** It goes first, so that a child is copied before a former holder revives its ancestor. */
     private void order(Group group, Copy source, FromAncestor.Builder order) {
         orders.computeIfAbsent(source.holder(), _ -> new ArrayList<>())
-                .add(order.setGroup(group.id().value())
+                .addFirst(order.setGroup(group.id().value())
                         .setAncestor(source.group().value())
                         .build());
     }

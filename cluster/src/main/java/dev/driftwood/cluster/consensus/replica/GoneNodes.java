@@ -2,11 +2,14 @@ package dev.driftwood.cluster.consensus.replica;
 
 import com.google.protobuf.Empty;
 import dev.driftwood.cluster.Deadline;
+import dev.driftwood.cluster.consensus.NotApplied;
 import dev.driftwood.cluster.consensus.ratis.ReplicaHost;
 import dev.driftwood.cluster.consensus.wire.Revive;
 import dev.driftwood.cluster.consensus.wire.StatusRequest;
 import dev.driftwood.cluster.identity.NodeId;
+import dev.driftwood.cluster.map.ClusterMap;
 import dev.driftwood.cluster.map.Group;
+import dev.driftwood.cluster.map.GroupId;
 import dev.driftwood.cluster.map.Member;
 import dev.driftwood.cluster.map.Role;
 import dev.driftwood.cluster.transport.CallFailed;
@@ -59,7 +62,7 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
                 .keySet();
     }
 
-    private static boolean answers(ReplicaHost host, NodeId node, Deadline deadline) throws CallFailed {
+    static boolean answers(ReplicaHost host, NodeId node, Deadline deadline) throws CallFailed {
         try {
             host.transport().call(node, LocalReplica.STATUS, StatusRequest.getDefaultInstance(), deadline);
         } catch (CallFailed.Refused _) {
@@ -123,8 +126,20 @@ record GoneNodes(ReplicaHost host, Set<NodeId> ids) {
         host.witnesses().giveUpOn(ids);
     }
 
-    List<NodeId> runningStorage() {
-        return List.copyOf(runningAmong(host, storageLeft()));
+    /** All that may have held the group, which must be running. A member whose name another has taken does not come back. */
+    List<NodeId> possibleHoldersOf(GroupId group) throws NotApplied {
+        ClusterMap map = host.maps().current();
+        List<NodeId> left = storageLeft();
+        Set<NodeId> running = runningAmong(host, left);
+        List<NodeId> silent = left.stream()
+                .filter(node -> !running.contains(node))
+                .filter(node -> map.memberNamed(node.name()).equals(map.member(node)))
+                .toList();
+        if (!silent.isEmpty()) {
+            throw new NotApplied(silent + " may have a newer copy of " + group
+                    + ", whose last holders have missed a move. Start them, or name those that are gone too");
+        }
+        return List.copyOf(running);
     }
 
     private List<NodeId> storageLeft() {

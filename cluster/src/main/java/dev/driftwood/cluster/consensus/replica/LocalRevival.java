@@ -135,10 +135,8 @@ final class LocalRevival {
         ClusterMap map = host.maps().current();
         Optional<LocalReplica> ancestor = replicas.all().stream()
                 .filter(other -> isEmpty(replica) && !other.isDamaged())
-                .filter(other -> new Survivors.Copy(
-                                other.group(), host.self(), other.raft().end(), other.lineage())
-                        .descendantsIn(map)
-                        .anyMatch(replica.group()::equals))
+                .filter(other ->
+                        Survivors.Copy.of(other, host.self()).descendantsIn(map).anyMatch(replica.group()::equals))
                 .max(Comparator.comparingInt(other -> other.group().value()));
         if (ancestor.isPresent() && replica.group() instanceof ShardId child) {
             replicas.reviveFromAncestor(child, map.rangeOf(child).orElseThrow(), ancestor.get(), present);

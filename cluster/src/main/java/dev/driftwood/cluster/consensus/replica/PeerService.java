@@ -51,6 +51,7 @@ public record PeerService(
         int group = request.getProgress().getGroup();
         if (request.getKind() == Envelope.Kind.APPEND) {
             upkeep.calledFor(GroupId.of(group), caller.node());
+            checkMayCatchUp(replica(group), caller);
         }
         return replica(group).raft().receive(caller.node(), request);
     }
@@ -68,6 +69,7 @@ public record PeerService(
     private SnapshotReceipt snapshot(SnapshotPage page, Caller caller) throws CallFailed, IOException, NotApplied {
         upkeep.calledFor(GroupId.of(page.getGroup()), caller.node());
         LocalReplica replica = replica(page.getGroup());
+        checkMayCatchUp(replica, caller);
         Raft raft = replica.raft();
         raft.hear(caller.node(), page.getLeaderTerm(), LogPosition.NONE);
         SnapshotReceipt.Builder receipt = SnapshotReceipt.newBuilder().setTerm(raft.term());
@@ -97,6 +99,12 @@ public record PeerService(
         } catch (Damaged e) {
             host.identity().retire(String.valueOf(e.getMessage()));
             throw new Refused("this replica is damaged");
+        }
+    }
+
+    private void checkMayCatchUp(LocalReplica replica, Caller leader) throws Refused {
+        if (new StrandedChildren(host, replicas).dependOn(replica, leader.node())) {
+            throw new Refused("this replica may be the last copy of a shard that was split off " + replica.group());
         }
     }
 

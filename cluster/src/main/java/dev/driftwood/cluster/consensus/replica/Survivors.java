@@ -48,6 +48,10 @@ record Survivors(ReplicaHost host, GoneNodes gone) {
 
     /** @param lineage that of its state, which may be behind its log */
     record Copy(GroupId group, NodeId holder, LogPosition end, Lineage lineage) {
+        static Copy of(LocalReplica replica, NodeId self) {
+            return new Copy(replica.group(), self, replica.raft().end(), replica.lineage());
+        }
+
         boolean isEmpty() {
             return end.index() < 0;
         }
@@ -95,25 +99,35 @@ record Survivors(ReplicaHost host, GoneNodes gone) {
         return copies.stream().max(byMeritFor(group)).map(Copy::holder);
     }
 
-    /** The groups whose hosts all say that they have nothing. They are asked at once, since each may keep a caller waiting. */
-    List<Group> emptyAmong(List<Group> groups) {
+    /**
+     * The groups whose hosts all say that their logs end before the map's voters, so that an earlier voter may have more. They are
+     * asked at once, since each may keep a caller waiting.
+     */
+    List<Group> behindAmong(List<Group> groups) throws NotApplied {
         Map<Group, Optional<List<Copy>>> copies = Poll.<Group, Optional<List<Copy>>>of(
                         groups, group -> ask(group.id(), gone.leftOf(group.hosts()), CLEARING_TIMEOUT))
                 .await(_ -> false, Deadline.after(CLEARING_TIMEOUT));
-        return groups.stream()
-                .filter(group -> copies.getOrDefault(group, Optional.empty())
-                        .filter(all -> all.stream().allMatch(Copy::isEmpty))
-                        .isPresent())
-                .toList();
+        var behind = new ArrayList<Group>();
+        for (Group group : groups) {
+            if (copies
+                    .getOrDefault(group, Optional.empty())
+                    .orElseThrow(() -> unanswered(group.id(), gone.leftOf(group.hosts())))
+                    .stream()
+                    .allMatch(copy -> copy.end().index() < group.votersIndex())) {
+                behind.add(group);
+            }
+        }
+        return behind;
     }
 
     /** One for each of the nodes, which must all answer. */
     List<Copy> copiesOf(GroupId group, List<NodeId> nodes) throws NotApplied {
-        return ask(group, nodes, CLEARING_TIMEOUT)
-                .orElseThrow(
-                        () -> new NotApplied(
-                                "any of " + nodes + " may have the newest copy of " + group
-                                        + ". Ask again when they all answer and none waits for `trust`, or name those that are gone too"));
+        return ask(group, nodes, CLEARING_TIMEOUT).orElseThrow(() -> unanswered(group, nodes));
+    }
+
+    private static NotApplied unanswered(GroupId group, List<NodeId> nodes) {
+        return new NotApplied("any of " + nodes + " may have the newest copy of " + group
+                + ". Ask again when they all answer and none waits for `trust`, or name those that are gone too");
     }
 
     /** Only a node that says so of itself counts as a leader. A voter's successor may have revived the group before the map heard. */

@@ -285,7 +285,8 @@ public final class Upkeep implements AutoCloseable {
 
     private void removeIfGroupAgrees(LocalReplica replica) throws NotApplied, IOException {
         Applied proof = inquiry.stateOf(replica.group(), Deadline.after(INQUIRY_TIMEOUT));
-        if (!State.rosterOf(proof).names(host.self())) {
+        if (!State.rosterOf(proof).names(host.self())
+                && !new StrandedChildren(host, replicas).dependOn(replica, host.self())) {
             replicas.remove(replica, proof);
         }
     }

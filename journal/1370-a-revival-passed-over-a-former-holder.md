@@ -1,0 +1,24 @@
+# A revival passed over a former holder that had more
+
+## How it showed
+
+The author of [entry 1205](1205-a-shard-was-revived-empty-beside-a-former-holder.md) left it open. A holder slept through some writes and a move, and the other two were lost.
+The node that the shard had left still had those writes. `revive` took the sleeper's replica, whether that node was running or not.
+
+## Cause
+
+Former holders were asked only if the present ones had nothing at all, and only those that answered at once.
+
+## Fix
+
+They are asked whenever the logs of all holders that are left end before the map's voters. Every storage node must then answer, or be named, and so must those holders.
+A former holder's copy also counts as an ancestor of the shards that were split off it later.
+
+## Test
+
+`RevivalTest.aFormerHolderThatHasMoreThanTheLastOneIsWaitedForAndRevived` and `SplitsTest.aFormerHolderThatSleptThroughASplitHasBothHalves` were seen to fail without the fix. It was not tried on real nodes.
+
+## Cost
+
+After such a move, `revive` does nothing while any storage node is down and not named. Nor does it while the last holder of a group that has ever moved is silent, where it used to revive the other groups and then fail.
+A former holder that the map has dropped cannot be known of. Nor is one asked for the few entries that may have reached it after the one that removed it.

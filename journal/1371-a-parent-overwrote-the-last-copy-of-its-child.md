@@ -1,0 +1,31 @@
+# A parent overwrote the last copy of its child (mended if the sleeper has the map)
+
+## How it showed
+
+The author of [entry 1206](1206-a-child-was-revived-empty.md) left it open. A holder slept through a split, the parent alone was moved, and the child's other two holders were lost.
+The sleeper woke, and the parent's leader brought it past the split. That dropped the child's keys, and `revive` made the child empty.
+
+## Cause
+
+A replica lets go of a child's keys because a majority of the founders has them. Nothing asked whether they still do.
+
+## Fix
+
+A replica that has the keys of a child whose own replica on that node is empty takes no entries or snapshot, and is not deleted, while no other voter of that child answers: see `StrandedChildren`.
+A leader that is such a voter is not asked, so an ordinary sleeper catches up as before.
+
+## What is still open
+
+The sleeper knows of the child only by its map. It may catch up before that names the child, or the others may be lost after it has caught up and before they have sent it the child.
+Only a copy that is kept at every missed split would cover both. That was thought through and not built: the thread that applies entries would have to make it, and it would take the room that the child's snapshot needs.
+
+## Test
+
+`SplitsTest.aParentThatHasKeptItsMajorityDoesNotOverwriteTheLastCopyOfItsChild` was seen to fail without the fix. `aSleeperThatHasNotHeardOfTheSplitKeepsTheLastCopyOfTheChild` is expected to fail.
+No test covers the deletion, and nothing was tried on real nodes.
+
+The race that entry 1206 found by reading was forced, in a build whose upkeep makes no replica of the child. Its test then failed with the same message without that entry's last fix, and passed with it.
+
+## Cost
+
+A parent that needs the sleeper for its majority stays down with its child, until another holder of the child returns or `revive` is run. Each append looks through the node's groups, which was not measured.
