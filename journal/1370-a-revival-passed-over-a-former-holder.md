@@ -17,6 +17,8 @@ A former holder's copy also counts as an ancestor of the shards that were split 
 ## Test
 
 `RevivalTest.aFormerHolderThatHasMoreThanTheLastOneIsWaitedForAndRevived` and `SplitsTest.aFormerHolderThatSleptThroughASplitHasBothHalves` were seen to fail without the fix. It was not tried on real nodes.
+The first failed once with it too, since a failed dial is remembered for 100 ms, and the former holder had only just started. A revival now waits that long first. No test forces that.
+`aLastCopyThatSleptThroughAMoveIsRevived` took a moment in which the former holder's replica was closed for its deletion, and that replica was then revived. It now waits for the deletion itself.
 
 ## Cost
 

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's connections to one other, opened as they are needed, and whether it seems to be there. Thread-safe. */
 final class Peer {
-    /** After a failed dial, calls fail at once for this long. */
-    private static final Duration REDIAL_PAUSE = Duration.ofMillis(100);
-
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
     /** A swamped peer is avoided, so it may have no chance to say that it is well again. */
     private static final Duration SWAMPED_MEMORY = Duration.ofSeconds(2);
@@ -209,7 +206,7 @@ final class Peer {
     private synchronized Dial dial(Lane lane) {
         Dial dial = dials.get(lane);
         if (dial == null || dial.isSpent()) {
-            dial = new Dial(sockets.dial(route, this), Deadline.after(REDIAL_PAUSE));
+            dial = new Dial(sockets.dial(route, this), Deadline.after(Transport.REDIAL_PAUSE));
             dials.put(lane, dial);
         }
         return dial;

@@ -33,6 +33,9 @@ import java.util.stream.Collectors;
  * </ul>
  */
 public final class Transport implements AutoCloseable {
+    /** After a failed dial, calls fail at once for this long. */
+    public static final Duration REDIAL_PAUSE = Duration.ofMillis(100);
+
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
     private static final Duration ACQUAINTANCE_LIFETIME = Duration.ofMinutes(10);
     private static final int MAX_ACQUAINTANCES = 4096;

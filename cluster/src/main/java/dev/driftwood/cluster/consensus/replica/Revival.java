@@ -17,6 +17,7 @@ import dev.driftwood.cluster.transport.CallFailed;
 import dev.driftwood.cluster.transport.Lane;
 import dev.driftwood.cluster.transport.Poll;
 import dev.driftwood.cluster.transport.Rpc;
+import dev.driftwood.cluster.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,8 @@ public record Revival(ReplicaHost host, Replicas replicas) {
 
     /** See {@link dev.driftwood.cluster.consensus.Groups#revive}. */
     public List<GroupId> run(Set<String> names, Deadline deadline) throws NotApplied {
+        // A node that has only just started must not pass for silent.
+        var _ = deadline.pause(Transport.REDIAL_PAUSE);
         GoneNodes gone = GoneNodes.named(host, names);
         gone.announce(deadline.atMost(GoneNodes.ROLL_CALL_TIMEOUT));
         var survivors = new Survivors(host, gone);
