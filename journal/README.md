@@ -274,6 +274,10 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1264](1264-a-shard-without-a-leader-was-not-an-outage.md) | A shard without a leader did not count as an outage |
 | [1265](1265-the-status-gave-no-reason.md) | The status was "not settled" and gave no reason |
 | [1266](1266-an-empty-disk-cleared-a-restored-folder.md) | An empty disk at its peer cleared a restored folder |
+| [1340](1340-a-compute-node-kept-its-old-replicas-and-waited.md) | A compute node that had kept its old replicas waited for ever |
+| [1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md) | A child was revived empty, because its parent carried on elsewhere |
+| [1370](1370-a-revival-passed-over-a-former-holder.md) | A revival passed over a former holder that had more |
+| [1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md) | A parent overwrote the last copy of its child (mended if the sleeper has the map) |
 
 ### Continuations, files and the sandbox
 
@@ -337,6 +341,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1222](1222-a-file-and-a-folder-raced-for-one-name.md) | A file and a folder raced for one name, and both got it |
 | [1223](1223-a-new-database-is-known-by-its-program.md) | A new database stayed locked after a failure |
 | [1224](1224-two-remainders-of-refused-writes.md) | Two remainders of refused writes had no test (open) |
+| [1332](1332-a-program-conflicted-with-its-own-exclusive-file.md) | A program conflicted with a file that it had created itself |
 
 ### Buckets, the gateway and the clients
 
@@ -417,6 +422,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1300](1300-an-append-kept-a-stale-digest.md) | After an append, s3cmd and rclone believed a stale digest |
 | [1301](1301-an-upload-was-sent-again-for-ever.md) | A slow upload was sent again for ever |
 | [1302](1302-each-step-of-a-write-had-its-own-time.md) | A put or a copy got its error after 14 s |
+| [1362](1362-a-completion-drew-a-deadline-for-each-step.md) | A completion had a new deadline for each step (partly mended) |
+| [1364](1364-a-new-member-closes-its-clients-connections.md) | A node that becomes a new member closes its clients' connections (open) |
 
 ### Invocations, triggers and admission
 
@@ -468,6 +475,10 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1046](1046-a-changed-prefix-lost-events.md) | Changing a trigger's prefix during a cut lost events |
 | [1220](1220-one-wrong-clock-lost-a-triggers-events.md) | One wrong clock lost a trigger's events (mostly mended) |
 | [1221](1221-former-prefixes-were-dropped-silently.md) | A trigger's former prefixes were dropped silently |
+| [1310](1310-corrected-clocks-lost-a-triggers-events.md) | Clocks that were corrected during a cut lost a trigger's events |
+| [1360](1360-a-retry-missed-half-of-a-split-shard.md) | Retrying a trigger's failures missed the half of a shard that split meanwhile |
+| [1361](1361-the-largest-ending-did-not-fit-beside-its-request.md) | The largest ending did not fit in one command with its request |
+| [1363](1363-successors-outlast-the-hold-on-versions.md) | Many successors could outlast the hold on replaced versions (open, and not seen on real nodes) |
 
 ### Slow disks, slow nodes and restarts
 
@@ -571,6 +582,8 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1241](1241-a-join-in-silence-passed-unnoticed.md) | A join in long silence passed unnoticed (mended but for large files) |
 | [1242](1242-a-pngs-code-points-were-ignored.md) | A PNG's `cICP` chunk was ignored |
 | [1247](1247-a-false-list-of-fragments-got-a-clip-refused.md) | A whole MP4 whose sound begins late was called truncated |
+| [1330](1330-chained-opus-was-decoded-with-the-first-header.md) | Every Opus stream of a chain was decoded with the first one's header |
+| [1331](1331-an-animation-did-not-declare-its-alpha.md) | An animated WebP did not say that it is transparent |
 
 ### The checks themselves
 
