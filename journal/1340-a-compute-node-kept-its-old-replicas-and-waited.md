@@ -21,3 +21,7 @@ The file is passed over if the node has replicas and its map makes it a voter.
 ## Cost
 
 Such a node joins as a new member even if its witnesses are all there. Until then it still keeps the old replicas, which take room and take part in nothing.
+
+## What was tried against it
+
+Another tester reran the forced case once on real nodes. The compute node left the file and deleted nothing, and the cluster settled once it stored again.

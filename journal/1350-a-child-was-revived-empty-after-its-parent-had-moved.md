@@ -24,3 +24,8 @@ Two in `SplitsTest`, one for each way, were seen to fail without the fix. For th
 
 A call for each ancestor of such a child, and a checkpoint. While its last holder does not answer, nothing is revived, where the other groups were before. Start that node, or name it.
 In one run on a loaded machine, the first call ran out of time, and a repeat succeeded with every object.
+
+## What was tried against it
+
+Another tester reran both cases once on real nodes, and those of entries 1205 and 1206. Nothing that a survivor had was lost, and no version was used twice.
+It also read the change to the tests' map, which matches what `MapMachine` does with a reported split.

@@ -22,10 +22,20 @@ Only a copy that is kept at every missed split would cover both. That was though
 ## Test
 
 `SplitsTest.aParentThatHasKeptItsMajorityDoesNotOverwriteTheLastCopyOfItsChild` was seen to fail without the fix. `aSleeperThatHasNotHeardOfTheSplitKeepsTheLastCopyOfTheChild` is expected to fail.
-No test covers the deletion, and nothing was tried on real nodes.
+No test covers the deletion.
 
 The race that entry 1206 found by reading was forced, in a build whose upkeep makes no replica of the child. Its test then failed with the same message without that entry's last fix, and passed with it.
 
 ## Cost
 
 A parent that needs the sleeper for its majority stays down with its child, until another holder of the child returns or `revive` is run. Each append looks through the node's groups, which was not measured.
+
+## What was tried against it
+
+Another tester ran each of these once on real nodes, and found no new bug.
+
+- Under load, a node slept through splits and a drain. It returned alone, as another was killed, as another was paused, and in a restart of all. The cluster settled each time, with every object.
+- A sleeper returned after two other holders had died halfway through a drain, in clusters of four and of six. When one of them came back, every object was read, with no revival.
+- The same, with `revive`. No object got 404, where the code from before entries 1350, 1370 and 1371 lost 14 of 200 and 2 of 300. With six nodes the sleeper was ready for 15 s beforehand, and took its parents' snapshots only after the revival.
+
+With six nodes, the first `revive` said that the sleeper was not ready, and a repeat succeeded. The older code did the same. The refusal to delete was not singled out.
