@@ -61,10 +61,11 @@ public final class CertsCommand implements Runnable {
         }
         try {
             var authority = new Authority(dir);
-            for (String node : revoked) {
-                authority.revoke(node);
+            if (!revoked.isEmpty()) {
+                authority.revoke(revoked.toArray(String[]::new));
                 System.out.printf(
-                        "Revoked %s. Copy %s to every node: they need no restart.%n", node, authority.revocations());
+                        "Revoked %s. Copy %s to every node: they need no restart.%n",
+                        String.join(", ", revoked), authority.revocations());
             }
             for (String node : nodes) {
                 String[] nameAndHosts = node.split("=");

@@ -117,17 +117,20 @@ public final class Authority {
         return certificateFile.resolveSibling("revoked.pem");
     }
 
-    /** Revokes every certificate that the node has been given so far. It may be given a new one afterwards. */
-    public void revoke(String node) throws IOException {
-        if (!Files.exists(serialsOf(node))) {
-            throw new IOException("this authority has made no certificate for " + node);
+    /** Revokes every certificate that these nodes have been given so far. They may be given new ones afterwards. */
+    public void revoke(String... nodes) throws IOException {
+        for (String node : nodes) {
+            if (!Files.exists(serialsOf(node))) {
+                throw new IOException("this authority has made no certificate for " + node);
+            }
+            List<BigInteger> serials = Files.readAllLines(serialsOf(node)).stream()
+                    .map(BigInteger::new)
+                    .toList();
+            underLock(() -> addToRevocations(serials, keyFile));
         }
-        List<BigInteger> serials = Files.readAllLines(serialsOf(node)).stream()
-                .map(BigInteger::new)
-                .toList();
-        underLock(() -> addToRevocations(serials, keyFile));
         if (Files.exists(noteOfLostSerials())) {
-            throw new IOException("the folder serials was once lost. Only the certificates of " + node
+            throw new IOException("the folder serials was once lost. Only the certificates of "
+                    + String.join(", ", nodes)
                     + " that were made since are now in " + revocations()
                     + ", and any earlier one is still valid. Add the lost lines and delete " + noteOfLostSerials()
                     + ", or change the authority");

@@ -1,0 +1,37 @@
+package dev.driftwood.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class CertsCommandTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void anAuthorityThatHasLostItsSerialsRevokesWhatItKnowsOfEachNode() throws Exception {
+        certs("s1=host", "s2=host");
+        Files.move(dir.resolve("serials"), dir.resolve("lost"));
+        certs("s1=host", "s2=host");
+
+        assertThatThrownBy(() -> certs("--revoke", "s1", "--revoke", "s2")).hasMessageContaining("still valid");
+
+        try (var list = Files.newInputStream(dir.resolve("revoked.pem"))) {
+            assertThat(((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(list)).getRevokedCertificates())
+                    .hasSize(2);
+        }
+    }
+
+    private void certs(String... words) {
+        var command = CommandLine.populateCommand(new CertsCommand(), words);
+        command.dir = dir;
+        command.run();
+    }
+}
