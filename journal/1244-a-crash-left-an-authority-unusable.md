@@ -19,3 +19,7 @@ Both cases of `TlsTest.anAuthorityWhoseMakingWasInterruptedIsMadeByTheNextRun` f
 ## Cost
 
 A few syncs for each certificate. A folder that an earlier version left so must still be deleted by hand.
+
+## What was tried against it
+
+A tester killed `certs` at each of its first four renames, and ran four first runs at once. Every certificate that was then made passed `openssl verify` with the list.

@@ -21,3 +21,7 @@ In `TlsTest`, `revocationsAtTheSameTimeAreAllListed`, which uses threads, and `a
 ## Cost
 
 In such a folder every revocation ends with an error, until the operator deletes the note.
+
+## What was tried against it
+
+Four processes that revoked at once were all listed, and a folder from the version before still worked. A revocation of two nodes in a folder that had lost `serials` stopped at the first: see [entry 1390](1390-a-revocation-of-several-nodes-stopped-at-the-first.md).

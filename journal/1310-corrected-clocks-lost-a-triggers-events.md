@@ -16,8 +16,12 @@ If a node's own clock and the one that it heard last are both behind the median,
 ## Test
 
 `MedianClockTest.clocksThatAreCorrectedDuringACutAreNotOutvotedByThoseThatCannotBeHeard` failed without the fix.
-The tester's case then acted on all four writes, twice, and on none of three after the change. So did the three cases of entry 1220. Nobody else has tried to break this fix.
+The tester's case then acted on all four writes, twice, and on none of three after the change. So did the three cases of entry 1220.
 
 ## Cost
 
 If a writer's clock and its neighbour's are both behind, a former prefix acts on that writer's unmatched events for that much longer, as it did before entry 1220.
+
+## What was tried against it
+
+A second tester only read the fix. It can only date a write earlier and a replacement later, so it cannot lose an event that was acted on before.

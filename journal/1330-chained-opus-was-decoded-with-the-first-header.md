@@ -19,4 +19,8 @@ The four cases of `TranscodeTest.andEachWithItsOwnChannels` failed with the old 
 
 ## Cost
 
-What the old decoder still holds at such a join is dropped, but twenty streams of a second each still gave 20,000 ms. Only its author has tried the fix.
+What the old decoder still holds at such a join is dropped, but twenty streams of a second each still gave 20,000 ms.
+
+## What was tried against it
+
+A second tester transcoded 14 chains of streams with 1, 2, 6 and 8 channels on a cluster, whole and in excerpts, with one serial number and with several. Each had the right length, and began with the right tone.

@@ -19,3 +19,7 @@ The first case of `PictureFormatsTest.anAnimationSaysWhetherItsCanvasShowsThroug
 ## Cost
 
 `webpinfo` warns of a flag without alpha data in such a file, but finds no error.
+
+## What was tried against it
+
+A tester gave five GIFs to the native builds from before and after. The two on a transparent canvas differed by the flag alone, and the others not at all. ImageMagick shows that canvas as opaque with the flag or without it.

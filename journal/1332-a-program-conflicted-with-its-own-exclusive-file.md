@@ -20,3 +20,7 @@ Creating a name exclusively has just found it missing, so that counts as the che
 ## Cost
 
 None.
+
+## What was tried against it
+
+A tester let two or three programs add one to a file's size under a lock, by unlinking or renaming it and creating it exclusively, in 24 variants on a cluster. Of 192 runs, 72 succeeded, one in each race, and no update was lost. Alone, all 24 succeeded.

@@ -19,3 +19,7 @@ After the command, the gateway asks for the range again, and sends the same comm
 ## Cost
 
 One more query of each shard that has failures. If only that query fails, the shard counts as unreachable although its failures were taken.
+
+## What was tried against it
+
+A tester retried 120 failures again and again on three nodes, while asking for five splits. Each retry took all 120, and once the trigger was mended each event was acted on once. Nothing shows that a split fell between a query and its command.

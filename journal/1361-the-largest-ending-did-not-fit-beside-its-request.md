@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A tester of the core suspected it by reading. A test of the home then showed it, with every part at its limit. It was not tried on real nodes.
+A tester of the core suspected it by reading. A test of the home then showed it, with every part at its limit.
 
 ## Cause
 
@@ -20,3 +20,7 @@ Such a send is accepted without its step, and its attempt commits the ending nex
 ## Cost
 
 A second commit for those calls.
+
+## What was tried against it
+
+A tester then showed it on three nodes, with such calls sent once or through all three at a time. Before the fix, 6 of 58 had a send refused with 503. After it none of 111 had, and each had one outcome and one write.

@@ -22,3 +22,7 @@ Creating, finding and deleting a bucket were suspected too, but draw only one.
 ## Cost
 
 A small completion that has waited for one shard has less time for the next, though its write has at least 2 s.
+
+## What was tried against it
+
+A tester completed uploads of one to three parts and up to 120 MiB on a healthy cluster, each through three nodes at once and then again. All succeeded with the right bytes. No shard was made slow.
