@@ -20,6 +20,8 @@ This is not the reference lab. The runs were short and the nodes still warming u
 The same command later compared a3979d73 with f60ad1e7, which has more fixes. Calls on time were 352, 375 and 304 a second before, and 320, 242 and 317 after, which is 10% fewer by the medians. The waits were 36.5, 31.9 and 43.1 ms
 before, and 38.0, 38.3 and 40.1 after. The host took CPU time from the slowest run on each side, and the ranges overlap, so this shows no further cost and no gain. No output was wrong.
 
+At d7129174 they were 312, 309 and 224 a second, against 326, 352 and 321, which is 5% fewer by the medians. The waits were 40.2, 42.4 and 53.1 ms, against 38.9, 35.0 and 40.2. The host took CPU time from the slowest run.
+
 `./driftwood bench store --seed 7102` compared a3979d73 with a1620a60 in the same way. It does not measure small writes, which [take twice as long](151-a-recent-copy-passed-across-a-reboot.md#cost).
 
 | | Before | After |
