@@ -278,6 +278,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1350](1350-a-child-was-revived-empty-after-its-parent-had-moved.md) | A child was revived empty, because its parent carried on elsewhere |
 | [1370](1370-a-revival-passed-over-a-former-holder.md) | A revival passed over a former holder that had more |
 | [1371](1371-a-parent-overwrote-the-last-copy-of-its-child.md) | A parent overwrote the last copy of its child (mended if the sleeper has the map) |
+| [1400](1400-damage-to-cold-rows-went-unnoticed.md) | Damage to rows that nobody reads goes unnoticed (open) |
 
 ### Continuations, files and the sandbox
 
@@ -424,6 +425,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [1302](1302-each-step-of-a-write-had-its-own-time.md) | A put or a copy got its error after 14 s |
 | [1362](1362-a-completion-drew-a-deadline-for-each-step.md) | A completion had a new deadline for each step (partly mended) |
 | [1364](1364-a-new-member-closes-its-clients-connections.md) | A node that becomes a new member closes its clients' connections (open) |
+| [1390](1390-a-revocation-of-several-nodes-stopped-at-the-first.md) | A revocation of several nodes stopped at the first |
 
 ### Invocations, triggers and admission
 
@@ -508,6 +510,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [656](656-stalled-disks-did-not-count-as-an-outage.md) | Stalled disks did not count as an outage at distant nodes |
 | [1081](1081-a-slow-candidate-was-never-elected.md) | A shard with one sound and two slow disks elected no leader (partly mended) |
 | [1263](1263-a-sound-candidate-never-waited-for-a-slow-vote.md) | A sound candidate never waited for a slow disk's vote |
+| [1402](1402-the-last-campaigns.md) | Campaigns with new seeds still break promises of time (open) |
 
 ### Memory and disk space
 
@@ -521,6 +524,7 @@ From 133 on, each entry is one bug: how it showed, its cause, its fix, its test 
 | [451](451-what-grew-in-the-soak.md) | A node's memory had never been seen to level off |
 | [540](540-a-keys-share-refused-work-on-disks-with-room.md) | A key's share refused work on disks that had room |
 | [1037](1037-a-split-doubled-the-room-of-its-table.md) | A split doubled the room that its table took |
+| [1401](1401-resends-carried-their-large-results.md) | Resends of one id filled a node's heap with their results |
 
 ### Media
 

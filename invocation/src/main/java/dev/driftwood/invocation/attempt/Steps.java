@@ -17,6 +17,9 @@ import java.util.Optional;
 
 /** Commits an attempt's steps at its home. If it started early, the first goes by its gateway, with the acceptance. */
 public record Steps(Homes homes, Gateways gateways, Closing closing) {
+    /** Every resend of an id runs early, and its claim is copied at the gateway and at the home, though only one is accepted. */
+    private static final int MAX_CLAIMED_ENDING_BYTES = 64 << 10;
+
     /** Returns once the intent is the next step of the invocation's history. */
     void intend(Attempt attempt, Intent intent) throws Superseded, HomeUnreachable {
         if (!attempt.isAccepted() && claim(attempt, FirstStep.newBuilder().setIntent(intent))) {
@@ -39,9 +42,12 @@ public record Steps(Homes homes, Gateways gateways, Closing closing) {
     }
 
     Finish finish(Attempt attempt, Ending ending, Optional<FinalWrite> write) throws Superseded, HomeUnreachable {
-        FirstStep.Builder first = FirstStep.newBuilder().setEnding(ending);
-        write.ifPresent(first::setFinalWrite);
-        if (!attempt.isAccepted() && claim(attempt, first)) {
+        FirstStep.Builder first = FirstStep.newBuilder();
+        if (ending.getSerializedSize() <= MAX_CLAIMED_ENDING_BYTES) {
+            first.setEnding(ending);
+            write.ifPresent(first::setFinalWrite);
+        }
+        if (!attempt.isAccepted() && claim(attempt, first) && first.hasEnding()) {
             return new Finish.Ended(Optional.empty());
         }
         History history = attempt.history();

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.driftwood.invocation.InvocationRequest;
+import dev.driftwood.invocation.LookUps;
 import dev.driftwood.invocation.function.Functions;
+import dev.driftwood.invocation.home.Closing;
 import dev.driftwood.invocation.home.HomeUnreachable;
 import dev.driftwood.invocation.home.Homes;
 import dev.driftwood.invocation.home.InvocationNumber;
 import dev.driftwood.invocation.home.MemoryHome;
 import dev.driftwood.invocation.home.Send;
+import dev.driftwood.invocation.placement.Habits;
+import dev.driftwood.invocation.placement.Journey;
 import dev.driftwood.invocation.wire.Acceptance;
 import dev.driftwood.invocation.wire.Ending;
 import dev.driftwood.invocation.wire.FinalWrite;
@@ -25,6 +29,28 @@ import org.junit.jupiter.api.Test;
 class LargestEndingTest {
     /** What a byte that is not UTF-8 is decoded to. It takes three. */
     private static final String WIDE = "\uFFFD";
+
+    @Test
+    void aLargeEndingGoesToItsHomeOnlyOnceItsSendIsAccepted() throws Exception {
+        Homes homes = new MemoryHome().homes();
+        Request request = Request.newBuilder().setId("id").build();
+        var send = new Send(homes, request, () -> Duration.ZERO);
+        Gateways gateway = (_, first) -> {
+            assertThat(first.getSerializedSize()).as("the bytes of its claim").isLessThan(1024);
+            return Optional.of(send.claim(first));
+        };
+        Ending ending = Ending.newBuilder()
+                .setResult(WIDE.repeat(Functions.MAX_RESULT_BYTES))
+                .build();
+
+        Steps.Finish finish = new Steps(homes, gateway, new Closing(homes, LookUps.thatFirst(_ -> {})))
+                .finish(Attempt.beginEarly(request, new Journey.Stop("s0", new Habits())), ending, Optional.empty());
+
+        assertThat(finish)
+                .isInstanceOfSatisfying(
+                        Steps.Finish.Ended.class,
+                        ended -> assertThat(ended.toAnnounce()).isPresent());
+    }
 
     @Test
     void aSendIsAcceptedThoughItsEndingDoesNotFitInTheSameCommand() throws HomeUnreachable {

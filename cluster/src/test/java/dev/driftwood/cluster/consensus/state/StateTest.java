@@ -2,6 +2,7 @@ package dev.driftwood.cluster.consensus.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +16,8 @@ import dev.driftwood.cluster.consensus.TableView;
 import dev.driftwood.cluster.consensus.wire.Command;
 import dev.driftwood.cluster.consensus.wire.Reply;
 import dev.driftwood.cluster.map.GroupId;
+import dev.driftwood.testing.ExpectedToFail;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -176,14 +179,34 @@ class StateTest {
             state.apply(1, 0, List.of(command(1, 1), command(1, 2)), machines);
             state.flush();
         }
+        flipABit(20);
+        assertThatThrownBy(() -> new State(GroupId.MAP, folder, memory)).isInstanceOf(Damaged.class);
+    }
+
+    @Test
+    @ExpectedToFail(issue = "Damage to rows that nobody reads goes unnoticed", with = "what a restart finds")
+    void oneAmongRowsThatNobodyReadsIsFoundToo() throws Exception {
+        machines.register(new BulkWriter(new MachineId(3)));
+        machines.register(new BulkWriter(new MachineId(4)));
+        try (var state = new State(GroupId.MAP, folder, memory)) {
+            state.apply(1, 0, List.of(command(3, 1), command(4, 2)), machines);
+            state.flush();
+        }
+        flipABit(BulkWriter.BYTES * 3 / 2);
+
+        assertThat(catchThrowable(() -> new State(GroupId.MAP, folder, memory).close()))
+                .as("what a restart finds")
+                .isInstanceOf(Damaged.class);
+    }
+
+    private void flipABit(long position) throws IOException {
         try (var tables = Files.newDirectoryStream(folder, "*.sst");
                 var table = new RandomAccessFile(tables.iterator().next().toFile(), "rw")) {
-            table.seek(20);
+            table.seek(position);
             int original = table.read();
-            table.seek(20);
+            table.seek(position);
             table.write(original ^ 1);
         }
-        assertThatThrownBy(() -> new State(GroupId.MAP, folder, memory)).isInstanceOf(Damaged.class);
     }
 
     private static Command command(int machine, int seed) {
